@@ -17,10 +17,11 @@ use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::error::Rejection;
 use crate::identity::{DeviceId, PublicIdentity};
+use crate::limits::MAX_GROUP_DEVICES;
 use crate::membership::get_slot_value;
 use crate::reader::{Reader, Ticket};
 use crate::request::Requests;
-use crate::roster::{Change, ChangeId, GroupId, LogPosition, MAX_GROUP_DEVICES, Roster, Slot};
+use crate::roster::{Change, ChangeId, GroupId, LogPosition, Roster, Slot};
 use crate::storage::StorageResult;
 
 /// Most results that stay readable.
@@ -105,16 +106,20 @@ pub(crate) struct CustodyFacts {
 }
 
 impl Changes {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.unconfirmed_rejection.transfer(
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        self.unconfirmed_rejection.transfer_state(
             database,
             Singleton::UnconfirmedRejection,
             direction,
         )?;
         self.unreported
-            .transfer(database, Singleton::UnreportedRejections, direction)?;
+            .transfer_state(database, Singleton::UnreportedRejections, direction)?;
         self.stored
-            .transfer(database, Singleton::Changes, direction)
+            .transfer_state(database, Singleton::Changes, direction)
     }
 
     pub fn push(

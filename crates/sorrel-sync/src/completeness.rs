@@ -13,6 +13,7 @@
 mod heads;
 mod recovery;
 mod restores;
+mod sync_state;
 mod verdicts;
 
 use minicbor::{Decode, Encode};
@@ -22,11 +23,13 @@ use sorrel_wire::slot::SlotValue;
 pub(crate) use self::heads::{EarlyReplay, EpochTrust, Heads, HeadsChange};
 pub(crate) use self::recovery::{Answers, Evidence, RecoveryState};
 pub(crate) use self::restores::{CopyState, RestoreState, TokenHistory};
+pub use self::sync_state::SyncState;
 pub use self::verdicts::WaitCause;
 pub(crate) use self::verdicts::{InboxFacts, Verdict};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::encoding::{Tagged, positional};
-use crate::history::{History, LossCause};
+use crate::history::History;
+use crate::message::LossCause;
 use crate::message::LostHistory;
 use crate::request::Requests;
 use crate::storage::StorageResult;
@@ -63,9 +66,13 @@ pub(crate) struct StoredCompleteness {
 }
 
 impl Completeness {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.stored
-            .transfer(database, Singleton::Completeness, direction)
+            .transfer_state(database, Singleton::Completeness, direction)
     }
 
     /// Forgets the answers, since a member may have gained records from one that is removed now.

@@ -7,9 +7,9 @@ use sorrel_wire::mailbox::WriteOperation;
 
 use crate::counters::Counters;
 use crate::database::Database;
-use crate::holders::HandoverSlot;
-use crate::reader::StatusPass;
+use crate::handover_slot::HandoverSlot;
 use crate::session::{Address, Session};
+use crate::status_pass::StatusPass;
 use crate::storage::Storage;
 use crate::time::{Backoff, BackoffLimits};
 use crate::timers::Timers;
@@ -30,7 +30,7 @@ pub(crate) struct Context<S: ?Sized = dyn Storage> {
     pub handover: HandoverSlot,
     pub status_pass: StatusPass,
     #[cfg(feature = "simulation")]
-    pub hooks: crate::device::simulation::Hooks,
+    pub hooks: crate::hooks::Hooks,
     pub database: Database<S>,
 }
 

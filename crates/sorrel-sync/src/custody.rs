@@ -45,8 +45,13 @@ pub(crate) struct Takeover {
 }
 
 impl Custody {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.0.transfer(database, Singleton::Custody, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        self.0
+            .transfer_state(database, Singleton::Custody, direction)
     }
 }
 

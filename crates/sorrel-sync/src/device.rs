@@ -40,8 +40,9 @@ pub use self::config::{DeviceConfig, RuntimeConfig};
 pub use self::events::Event;
 use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
-pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendOptions, SendReceipt, validate_send};
-use crate::components::{AppRequests, Components, SyncState};
+pub use self::sending::{OwnBlob, SendOptions, SendReceipt, validate_send};
+use crate::completeness::SyncState;
+use crate::components::{AppRequests, Components};
 use crate::context::Context;
 use crate::counters::Counters;
 use crate::database::{Database, FORMAT_VERSION, Key, Table};
@@ -397,7 +398,7 @@ impl<S: Storage> Device<S> {
             handover: Default::default(),
             status_pass: Default::default(),
             #[cfg(feature = "simulation")]
-            hooks: simulation::Hooks::default(),
+            hooks: Default::default(),
             database: Database::new(storage),
         };
         let components = load_components(creation, &mut context, now)

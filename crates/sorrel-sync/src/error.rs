@@ -7,10 +7,10 @@ use sorrel_wire::channel::ChannelError;
 use sorrel_wire::notifier::MAX_ENDPOINT_BYTES;
 
 use crate::database::FORMAT_VERSION;
-use crate::device::MAX_KEY_BYTES;
 use crate::identity::{DeviceId, MAX_NAME_BYTES};
+use crate::limits::MAX_GROUP_DEVICES;
+use crate::limits::MAX_KEY_BYTES;
 use crate::record::MAX_BLOB_BYTES;
-use crate::roster::MAX_GROUP_DEVICES;
 use crate::storage::StorageError;
 use crate::timing::{MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 

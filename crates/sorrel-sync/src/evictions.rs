@@ -68,9 +68,13 @@ pub(crate) struct PrefixRelease {
 }
 
 impl EvictionLedger {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.stored
-            .transfer(database, Singleton::Evictions, direction)
+            .transfer_state(database, Singleton::Evictions, direction)
     }
 
     /// `is_member` covers the previous epoch and the new one, which may admit a removed device again.

@@ -90,9 +90,13 @@ pub(crate) struct StatusPlan {
 }
 
 impl Exchange {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.peers
-            .transfer(database, Singleton::Exchange, direction)
+            .transfer_state(database, Singleton::Exchange, direction)
     }
 
     /// Makes a full status due for every peer. Returns the statuses of the removed ones.
@@ -106,7 +110,7 @@ impl Exchange {
         for peer_id in group.iterate_peer_ids() {
             let peer = self.peers.entry(peer_id).or_default();
             peer.first_counter = peer.get_next_counter();
-            self.announce(peer_id, timers);
+            self.schedule_full_status(peer_id, timers);
         }
         obsolete
     }
@@ -124,7 +128,7 @@ impl Exchange {
     }
 
     /// Makes a full status due. Returns its counter, for [`Self::is_confirmed`].
-    pub fn announce(&mut self, peer_id: DeviceId, timers: &mut Timers) -> u64 {
+    pub fn schedule_full_status(&mut self, peer_id: DeviceId, timers: &mut Timers) -> u64 {
         timers.start(Timer::Status(peer_id), Duration::ZERO);
         let peer = self.get_peer_mut(peer_id);
         peer.full = PendingFlag::Unsent;
@@ -138,12 +142,12 @@ impl Exchange {
     }
 
     /// Makes a full status due that asks for a full one in return.
-    pub fn poll_fully(&mut self, peer_id: DeviceId, timers: &mut Timers) {
-        self.announce(peer_id, timers);
+    pub fn request_full_status(&mut self, peer_id: DeviceId, timers: &mut Timers) {
+        self.schedule_full_status(peer_id, timers);
         self.poll(peer_id, timers);
     }
 
-    /// Like [`Self::poll_fully`], after the delay of an acknowledgment. That bounds the rate of polls whose
+    /// Like [`Self::request_full_status`], after the delay of an acknowledgment. That bounds the rate of polls whose
     /// answers cause further ones.
     pub fn poll_with_acknowledgment(&mut self, peer_id: DeviceId, context: &mut Context) {
         schedule_acknowledgment(peer_id, context);
@@ -237,7 +241,7 @@ impl Exchange {
         if counter > peer.sent_counter {
             // Another copy of this storage has sent it, so the peer has ignored this one's statuses.
             peer.sent_counter = counter.min(u64::MAX / 2);
-            return self.poll_fully(peer_id, timers);
+            return self.request_full_status(peer_id, timers);
         }
         peer.poll.clear_if_seen(counter);
         peer.full.clear_if_seen(counter);

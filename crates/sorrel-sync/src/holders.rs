@@ -13,8 +13,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-pub use self::handover::Handover;
-pub(crate) use self::handover::{HandoverPolls, HandoverSlot};
+pub(crate) use self::handover::HandoverPolls;
 #[cfg(test)]
 pub(crate) use self::handover_calls::HandoverCall;
 pub(crate) use self::handover_calls::HandoverCalls;

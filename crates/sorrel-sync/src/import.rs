@@ -126,19 +126,25 @@ impl Import {
         }
     }
 
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         if direction == Direction::Load {
             let core_key = Key::from_table_number(formats::CORE_TABLE);
             self.is_converted = database.storage.get(&core_key)?.is_some();
         }
         self.heard_ids
-            .transfer(database, Singleton::HeardPeers, direction)?;
+            .transfer_state(database, Singleton::HeardPeers, direction)?;
         self.excluded_ids
-            .transfer(database, Singleton::ExcludedSenders, direction)?;
-        self.first_epoch_replay.transfer(database, direction)?;
-        self.join_requests.transfer(database, direction)?;
-        self.later_entries.transfer(database, direction)?;
-        self.stored.transfer(database, Singleton::Import, direction)
+            .transfer_state(database, Singleton::ExcludedSenders, direction)?;
+        self.first_epoch_replay
+            .transfer_state(database, direction)?;
+        self.join_requests.transfer_state(database, direction)?;
+        self.later_entries.transfer_state(database, direction)?;
+        self.stored
+            .transfer_state(database, Singleton::Import, direction)
     }
 
     pub fn is_running(&self) -> bool {

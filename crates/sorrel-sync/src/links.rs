@@ -12,12 +12,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::{Cell, MailboxId};
 
-pub(crate) use self::link::{Link, LinkSummary};
+pub(crate) use self::link::Link;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::envelope::{CellKey, CellSealer};
 use crate::group::Group;
 use crate::identity::{DeviceId, Identity, Secret};
+use crate::message::LinkSummary;
 use crate::reader::{Reader, Ticket};
 use crate::roster::Roster;
 use crate::storage::StorageResult;
@@ -46,11 +47,16 @@ pub(crate) struct StoredLinks {
 }
 
 impl Links {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         if direction == Direction::Load {
             self.keyring = None;
         }
-        self.stored.transfer(database, Singleton::Links, direction)
+        self.stored
+            .transfer_state(database, Singleton::Links, direction)
     }
 
     /// Makes new keys due, because a removed device may have a backup of a member.

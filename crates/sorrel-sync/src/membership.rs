@@ -13,10 +13,11 @@ use sorrel_wire::slot::SlotValue;
 use crate::context::Context;
 use crate::identities::Identities;
 use crate::identity::{DeviceId, PublicIdentity, Secret};
+use crate::limits::MAX_GROUP_DEVICES;
 use crate::request::Requests;
 use crate::roster::{
-    Change, ChangeId, Entry, Epoch, LogPosition, MAX_GROUP_DEVICES, Roster, Slot,
-    derive_welcome_signal_key, open_welcome, store_inherited,
+    Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
+    open_welcome, store_inherited,
 };
 use crate::storage::StorageResult;
 use crate::time::Backoff;

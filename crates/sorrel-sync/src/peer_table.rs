@@ -58,7 +58,11 @@ pub(crate) struct PeerRecord {
 }
 
 impl PeerTable {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         if direction == Direction::Load {
             let records = database
                 .list_encoded::<PeerRecord, Tagged>(Table::Peer)?

@@ -6,7 +6,6 @@ mod checkpoint;
 mod credit_window;
 mod markers;
 mod progress;
-mod status_pass;
 mod subscription;
 mod tokens;
 
@@ -19,7 +18,6 @@ use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 pub(crate) use self::checkpoint::{Checkpoint, CheckpointState, StoredCheckpoint};
 use self::markers::Markers;
 pub(crate) use self::progress::ReadProgress;
-pub(crate) use self::status_pass::StatusPass;
 pub(crate) use self::subscription::{Delivery, Subscription};
 pub(crate) use self::tokens::TokenSession;
 use crate::context::Context;
@@ -72,10 +70,14 @@ pub(crate) struct Source {
 pub(crate) struct Ticket(u64);
 
 impl Reader {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.checkpoint.transfer(database, direction)?;
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        self.checkpoint.transfer_state(database, direction)?;
         self.progress
-            .transfer(database, Singleton::ReadProgress, direction)
+            .transfer_state(database, Singleton::ReadProgress, direction)
     }
 
     pub fn request_sync(&mut self) {
@@ -110,7 +112,7 @@ impl Reader {
         !self.is_sync_requested && self.get_current().is_some_and(Subscription::is_caught_up)
     }
 
-    /// Ends the [`StatusPass`] if it has read the mailbox. The next subscription takes the records again.
+    /// Ends the [status pass](crate::status_pass) if it has read the mailbox. The next subscription takes the records again.
     pub fn finish_status_pass(&mut self, is_uploading: bool, context: &mut Context) {
         let now = context.timers.get_now();
         if (self.open.as_ref()).is_some_and(|(_, subscription)| subscription.has_read_statuses())

@@ -44,7 +44,7 @@ const MAX_POLLED_HOLDERS: usize = 8;
 pub(crate) struct Repair {
     stored: Cached<StoredRepair, Tagged>,
     /// Exists while records are missing.
-    episode: Option<Episode>,
+    attempt: Option<RepairAttempt>,
     has_new_answer: bool,
     /// The skip's delay has expired, and a ping shows whether records are still queued on the link.
     has_sent_skip_ping: bool,
@@ -79,7 +79,7 @@ pub(crate) struct PeerRepair {
 }
 
 #[derive(Default)]
-struct Episode {
+struct RepairAttempt {
     /// The app is told. Until then, records in flight may close the gaps.
     is_reported: bool,
     /// The timer has expired once, so the gaps are not the effect of reordering.
@@ -111,9 +111,13 @@ pub(crate) struct RepairInputs<'a> {
 }
 
 impl Repair {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.stored
-            .transfer(database, Singleton::RepairRequests, direction)
+            .transfer_state(database, Singleton::RepairRequests, direction)
     }
 
     /// Forgets all answers: a member may have gained records from one that is removed now.
@@ -132,16 +136,16 @@ impl Repair {
 
     /// Returns whether the app must be told of the gaps.
     pub fn is_reported(&self) -> bool {
-        self.episode
+        self.attempt
             .as_ref()
-            .is_some_and(|episode| episode.is_reported)
+            .is_some_and(|attempt| attempt.is_reported)
     }
 
     /// Returns whether the gaps have outlasted the time for records in flight.
     pub fn has_timed_out(&self) -> bool {
-        self.episode
+        self.attempt
             .as_ref()
-            .is_some_and(|episode| episode.has_timed_out)
+            .is_some_and(|attempt| attempt.has_timed_out)
     }
 
     /// Lists the members that may hold a blob for which this device waits.
@@ -169,17 +173,17 @@ impl Repair {
         if kind == MessageKind::Transfer && context.timers.is_set(Timer::HistorySkip) {
             (context.timers).restart(Timer::HistorySkip, HISTORY_SKIP_DELAY);
         }
-        let Some(episode) = &mut self.episode else {
+        let Some(attempt) = &mut self.attempt else {
             return;
         };
         let stream = history.get_stream(sender);
         let is_own_gap = stream.is_some_and(|stream| stream.count_missing_records() > 0)
-            && context.timers.get_now() < episode.planned_at + MAX_REPAIR_POSTPONEMENT;
+            && context.timers.get_now() < attempt.planned_at + MAX_REPAIR_POSTPONEMENT;
         if kind == MessageKind::Transfer {
-            episode.supplier_id = Some(sender);
+            attempt.supplier_id = Some(sender);
         }
         if kind == MessageKind::Transfer || is_own_gap {
-            episode.is_ping_open = false;
+            attempt.is_ping_open = false;
             context.timers.restart(Timer::Repair, REORDER_TIMEOUT);
         }
     }
@@ -202,8 +206,8 @@ impl Repair {
             peer.is_answered = true;
             self.has_new_answer = true;
             peer.lacked.clone_from(&answer.lacked);
-            if let Some(episode) = &mut self.episode {
-                episode.answer = Some((peer_id, answer.last_sent));
+            if let Some(attempt) = &mut self.attempt {
+                attempt.answer = Some((peer_id, answer.last_sent));
                 context.timers.start(Timer::Repair, REORDER_TIMEOUT);
             }
         }
@@ -224,45 +228,45 @@ impl Repair {
         }
         self.skip_history(&mut inputs, context)?;
         if inputs.history.count_missing_records() == 0 {
-            let has_finished = self.episode.is_some();
+            let has_finished = self.attempt.is_some();
             self.resolve_deferrals(&mut inputs, context)?;
-            self.finish_episode(&mut inputs, context)?;
+            self.finish_attempt(&mut inputs, context)?;
             if std::mem::take(&mut self.has_new_answer) || has_finished || is_new_drain {
                 self.request_lost_records(inputs, is_new_drain, context)?;
             }
             return Ok(());
         }
-        let episode = self.episode.get_or_insert_with(|| {
+        let attempt = self.attempt.get_or_insert_with(|| {
             context.timers.restart(Timer::Repair, REORDER_TIMEOUT);
             let planned_at = context.timers.get_now();
-            Episode {
+            RepairAttempt {
                 planned_at,
-                ..Episode::default()
+                ..RepairAttempt::default()
             }
         });
-        episode.should_plan |= is_new_drain;
-        if let Some((_, last_sent)) = episode.answer {
+        attempt.should_plan |= is_new_drain;
+        if let Some((_, last_sent)) = attempt.answer {
             let stream =
                 last_sent.and_then(|id| Some((inputs.history.get_stream(id.author)?, id.position)));
-            episode.should_plan |= match stream {
+            attempt.should_plan |= match stream {
                 Some((stream, position)) => stream.has_record(position, &mut context.database)?,
                 None => last_sent.is_none(),
             };
         }
         if context.timers.take_expired(Timer::Repair) {
-            episode.is_ping_open = true;
+            attempt.is_ping_open = true;
             context.session.send_ping();
-        } else if episode.is_ping_open && !context.session.is_ping_open() {
-            episode.has_timed_out = true;
-            episode.should_plan = true;
+        } else if attempt.is_ping_open && !context.session.is_ping_open() {
+            attempt.has_timed_out = true;
+            attempt.should_plan = true;
         }
         // Only after progress: two slow holders would otherwise cancel each other's large blobs.
         let missing_count = inputs.history.count_missing_records();
-        let previous_count = std::mem::replace(&mut episode.missing_count, missing_count);
-        let supplier_id = episode
+        let previous_count = std::mem::replace(&mut attempt.missing_count, missing_count);
+        let supplier_id = attempt
             .supplier_id
             .filter(|_| missing_count < previous_count);
-        if std::mem::take(&mut episode.should_plan) {
+        if std::mem::take(&mut attempt.should_plan) {
             self.plan_request(inputs, context)?;
         } else if let Some(peer_id) = supplier_id.filter(|&id| self.awaits_answer(id)) {
             self.withdraw_other_requests(peer_id, inputs.history, context)?;
@@ -278,9 +282,9 @@ impl Repair {
     /// Makes the next commit look at the gaps again, which have changed.
     pub fn record_new_gaps(&mut self, context: &mut Context) {
         if self
-            .episode
+            .attempt
             .as_ref()
-            .is_some_and(|episode| !episode.is_ping_open)
+            .is_some_and(|attempt| !attempt.is_ping_open)
         {
             context.timers.start(Timer::Repair, REPLY_TIMEOUT);
         }
@@ -288,8 +292,9 @@ impl Repair {
 
     /// A peer is online, so the wait for one that has sent nothing can be short.
     fn record_presence(&mut self, peer_id: DeviceId, context: &mut Context) {
-        let is_stalled = |episode: &Episode| episode.is_reported && episode.supplier_id.is_none();
-        if self.episode.as_ref().is_some_and(is_stalled) && self.get_request(peer_id).is_none() {
+        let is_stalled =
+            |attempt: &RepairAttempt| attempt.is_reported && attempt.supplier_id.is_none();
+        if self.attempt.as_ref().is_some_and(is_stalled) && self.get_request(peer_id).is_none() {
             context.timers.start(Timer::Repair, FIRST_REPLY_TIMEOUT);
         }
     }
@@ -344,12 +349,12 @@ impl Repair {
         (inputs.history).skip_gap(last, common_seq, outcome, inputs.roster, context)
     }
 
-    fn finish_episode(
+    fn finish_attempt(
         &mut self,
         inputs: &mut RepairInputs,
         context: &mut Context,
     ) -> StorageResult {
-        self.episode = None;
+        self.attempt = None;
         context.timers.stop(Timer::Repair);
         if self.stored.has_requested {
             self.stored.has_requested = false;
@@ -360,15 +365,15 @@ impl Repair {
                     (inputs.history.iterate_deferred_ends()).any(|(end, _)| end == lacked.id)
                 });
             }
-            announce_to_all(inputs, context);
+            schedule_full_statuses(inputs, context);
         }
         Ok(())
     }
 
     fn plan_request(&mut self, inputs: RepairInputs, context: &mut Context) -> StorageResult {
         let ranges = list_ranges(inputs.history, &mut context.database)?;
-        let mut episode = self.episode.take().expect("records are missing");
-        let answer = episode
+        let mut attempt = self.attempt.take().expect("records are missing");
+        let answer = attempt
             .answer
             .take()
             .filter(|(_, last_sent)| last_sent.is_some());
@@ -408,38 +413,38 @@ impl Repair {
             )
         });
         context.timers.stop(Timer::Repair);
-        if !candidates.is_empty() || !episode.has_timed_out {
+        if !candidates.is_empty() || !attempt.has_timed_out {
             context.timers.start(Timer::Repair, REPLY_TIMEOUT);
         }
         if let Some(peer_id) = candidates.pop() {
             let is_repeat = is_repeat(peer_id);
             self.stored.has_requested = true;
             if !is_repeat {
-                episode.backoff = Backoff::default();
+                attempt.backoff = Backoff::default();
                 self.send_request(peer_id, ranges, inputs.exchange, context);
                 if answer.is_some() {
                     self.withdraw_other_requests(peer_id, inputs.history, context)?;
                 }
-            } else if episode.backoff.is_ready(&context.timers) {
-                context.record_failure(&mut episode.backoff, REPAIR_BACKOFF);
+            } else if attempt.backoff.is_ready(&context.timers) {
+                context.record_failure(&mut attempt.backoff, REPAIR_BACKOFF);
                 self.send_request(peer_id, ranges, inputs.exchange, context);
-            } else if episode.has_timed_out {
+            } else if attempt.has_timed_out {
                 context.timers.stop(Timer::Repair);
                 context
                     .timers
-                    .start_at(Timer::Repair, episode.backoff.get_retry_time());
+                    .start_at(Timer::Repair, attempt.backoff.get_retry_time());
             }
         }
         for &peer_id in candidates.iter().rev().take(MAX_POLLED_HOLDERS) {
-            if !episode.is_reported && !inputs.exchange.is_polled(peer_id) {
+            if !attempt.is_reported && !inputs.exchange.is_polled(peer_id) {
                 inputs.exchange.poll(peer_id, &mut context.timers);
             }
         }
-        self.episode = Some(Episode {
+        self.attempt = Some(RepairAttempt {
             is_reported: true,
             planned_at: context.timers.get_now(),
             is_ping_open: false,
-            ..episode
+            ..attempt
         });
         Ok(())
     }
@@ -480,7 +485,7 @@ impl Repair {
             ranges,
         });
         peer.is_answered = false;
-        exchange.announce(peer_id, &mut context.timers);
+        exchange.schedule_full_status(peer_id, &mut context.timers);
     }
 
     /// `peer_id` is supplying records, which the others would only duplicate. A request for a record that
@@ -539,8 +544,10 @@ fn list_ranges(history: &mut History, database: &mut Database) -> StorageResult<
     Ok(ranges.take(MAX_REPAIR_RANGES).collect())
 }
 
-fn announce_to_all(inputs: &mut RepairInputs, context: &mut Context) {
+fn schedule_full_statuses(inputs: &mut RepairInputs, context: &mut Context) {
     for peer_id in inputs.group.iterate_peer_ids() {
-        inputs.exchange.announce(peer_id, &mut context.timers);
+        inputs
+            .exchange
+            .schedule_full_status(peer_id, &mut context.timers);
     }
 }

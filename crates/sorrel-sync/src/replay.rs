@@ -52,9 +52,13 @@ enum Step {
 }
 
 impl Replay {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.recovery_epoch
-            .transfer(database, Singleton::ReplayEpoch, direction)
+            .transfer_state(database, Singleton::ReplayEpoch, direction)
     }
 
     /// Repeats the whole log, in this process or in later ones.

@@ -24,9 +24,6 @@ use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret
 use crate::session::Address;
 use crate::storage::StorageResult;
 
-/// Most members of a group.
-pub const MAX_GROUP_DEVICES: usize = 50;
-
 #[derive(Default)]
 pub(crate) struct Roster(Cached<StoredRoster>);
 
@@ -73,8 +70,13 @@ pub(crate) struct Epoch {
 }
 
 impl Roster {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.0.transfer(database, Singleton::Roster, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        self.0
+            .transfer_state(database, Singleton::Roster, direction)
     }
 
     pub fn get_position(&self) -> Option<LogPosition> {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use crate::components::{AppRequests, Components, SyncState};
+use crate::completeness::SyncState;
+use crate::components::{AppRequests, Components};
 use crate::context::Context;
 use crate::history::Cutoff;
 use crate::identity::DeviceId;

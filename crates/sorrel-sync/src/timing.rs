@@ -54,7 +54,7 @@ pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longest time for which own uploads prolong a status pass.
 pub(crate) const STATUS_PASS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Least time between two [status passes](crate::reader::StatusPass), unless the app requests a sync.
+/// Least time between two [status passes](crate::status_pass::StatusPass), unless the app requests a sync.
 pub(crate) const STATUS_PASS_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Time for another process on the same storage to have further cells of a copy confirmed.

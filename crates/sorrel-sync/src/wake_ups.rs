@@ -88,12 +88,17 @@ struct Attempt {
 }
 
 impl WakeUps {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.tickets
-            .transfer(database, Singleton::WakeTickets, direction)?;
+            .transfer_state(database, Singleton::WakeTickets, direction)?;
         self.wake_seqs
-            .transfer(database, Singleton::SilentBlobs, direction)?;
-        self.peers.transfer(database, Singleton::WakeUps, direction)
+            .transfer_state(database, Singleton::SilentBlobs, direction)?;
+        self.peers
+            .transfer_state(database, Singleton::WakeUps, direction)
     }
 
     pub fn enter_epoch(&mut self, group: &Group) {

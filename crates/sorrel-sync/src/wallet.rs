@@ -38,8 +38,13 @@ pub(crate) struct StoredToken {
 }
 
 impl Wallet {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.tokens.transfer(database, Singleton::Wallet, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        self.tokens
+            .transfer_state(database, Singleton::Wallet, direction)
     }
 
     pub fn add_tokens(&mut self, key_epoch: u16, tokens: &[CreditToken]) {

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Completeness, CopyState};
 use crate::database::Database;
-use crate::history::{History, LossCause};
+use crate::history::History;
 use crate::identity::DeviceId;
+use crate::message::LossCause;
 use crate::message::{HeadsState, LostHistory};
 use crate::peer_table::PeerTable;
 use crate::storage::StorageResult;

@@ -10,9 +10,10 @@ use super::Completeness;
 use super::heads::{EpochTrust, Heads};
 use crate::database::Database;
 use crate::group::Group;
-use crate::history::{History, LossCause};
+use crate::history::History;
 use crate::identity::DeviceId;
 use crate::message::HeadsState;
+use crate::message::LossCause;
 use crate::peer_table::PeerTable;
 use crate::storage::StorageResult;
 

@@ -11,7 +11,8 @@ use super::heads::{EarlyReplay, EpochTrust, Heads};
 use super::{Completeness, Evidence, RecoveryState};
 use crate::context::Context;
 use crate::database::Database;
-use crate::history::{History, LossCause};
+use crate::history::History;
+use crate::message::LossCause;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 

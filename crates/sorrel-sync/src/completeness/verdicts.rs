@@ -6,7 +6,6 @@ use super::Completeness;
 use super::heads::{EpochTrust, Heads};
 use crate::identity::DeviceId;
 use crate::message::HeadsState;
-use crate::reassembly::HeadRequests;
 use crate::roster::Roster;
 
 /// Why a device does not know which blobs exist. It is [waiting](crate::SyncState::Waiting) until its
@@ -26,8 +25,9 @@ pub enum WaitCause {
 }
 
 /// What the other components know once the mailboxes are drained.
-pub(crate) struct InboxFacts<'a> {
-    pub head_requests: &'a HeadRequests,
+pub(crate) struct InboxFacts {
+    /// A sender has yet to name the records of fragments that this device has deleted.
+    pub has_discarded_fragments: bool,
     /// The caller waits for blobs that are known to be missing.
     pub has_missing_blobs: bool,
     /// The current mailbox has a confirmed token, so this device would notice its loss.
@@ -45,19 +45,23 @@ pub(crate) enum Verdict {
 
 impl Completeness {
     /// Returns `None` if this device knows of every blob that it is owed, once it is drained.
-    pub fn find_wait_cause(&self, head_requests: &HeadRequests) -> Option<WaitCause> {
+    pub fn find_wait_cause(&self, has_discarded_fragments: bool) -> Option<WaitCause> {
         match self.stored.heads {
             _ if self.is_recovering() => Some(WaitCause::RelayDataLoss),
             Heads::Missing(..) => Some(WaitCause::History),
             Heads::Unconfirmed(_) => Some(WaitCause::Upgrade),
             Heads::Partial | Heads::Known => {
-                (head_requests.has_any_gap()).then_some(WaitCause::DiscardedFragments)
+                has_discarded_fragments.then_some(WaitCause::DiscardedFragments)
             }
         }
     }
 
     pub fn judge_inbox(&self, facts: InboxFacts) -> Verdict {
-        if self.find_wait_cause(facts.head_requests).is_some() || facts.has_missing_blobs {
+        if self
+            .find_wait_cause(facts.has_discarded_fragments)
+            .is_some()
+            || facts.has_missing_blobs
+        {
             Verdict::AwaitsPeers
         } else if !facts.has_confirmed_token || facts.has_unread_import_slots {
             Verdict::AwaitsRelay

@@ -5,9 +5,9 @@ use super::Components;
 use crate::completeness::HeadsChange;
 use crate::context::Context;
 use crate::group::Group;
-use crate::history::LossCause;
 use crate::identity::DeviceId;
 use crate::message::HeadsState;
+use crate::message::LossCause;
 use crate::reader::Source;
 use crate::storage::StorageResult;
 
@@ -52,10 +52,13 @@ impl Components {
             HeadsChange::Arrival => {
                 let peer_ids = self.group.iter().flat_map(|group| group.iterate_peer_ids());
                 for peer_id in peer_ids.filter(|&id| self.peers.is_without_heads(id)) {
-                    self.exchange.announce(peer_id, &mut context.timers);
+                    self.exchange
+                        .schedule_full_status(peer_id, &mut context.timers);
                 }
             }
-            HeadsChange::Description | HeadsChange::Confirmation => self.announce_to_peers(context),
+            HeadsChange::Description | HeadsChange::Confirmation => {
+                self.schedule_full_statuses(context)
+            }
         }
         Ok(())
     }
@@ -91,7 +94,7 @@ impl Components {
                 history,
                 database,
             )?;
-            self.announce_to_peers(context);
+            self.schedule_full_statuses(context);
         }
         Ok(is_unavailable)
     }
@@ -118,9 +121,10 @@ impl Components {
     }
 
     /// Makes a full status for every peer due.
-    pub(super) fn announce_to_peers(&mut self, context: &mut Context) {
+    pub(super) fn schedule_full_statuses(&mut self, context: &mut Context) {
         for peer_id in self.peers.iterate_peer_ids() {
-            self.exchange.announce(peer_id, &mut context.timers);
+            self.exchange
+                .schedule_full_status(peer_id, &mut context.timers);
         }
     }
 }

@@ -6,8 +6,9 @@ use super::Components;
 use crate::context::Context;
 use crate::database::Database;
 use crate::group::Group;
+use crate::handover_slot::HandoverSlot;
 use crate::history::History;
-use crate::holders::{HandoverSlot, Holders, Seqs, count_stored_outside};
+use crate::holders::{Holders, Seqs, count_stored_outside};
 use crate::identity::DeviceId;
 use crate::message::{Inventory, Report, Status};
 use crate::storage::StorageResult;
@@ -90,7 +91,7 @@ impl Components {
             .repeat_polls((&holders, history), exchange, context);
         for peer_id in holders.iterate_unrecorded_ids(history) {
             if !exchange.is_polled(peer_id) {
-                exchange.poll_fully(peer_id, &mut context.timers);
+                exchange.request_full_status(peer_id, &mut context.timers);
             }
         }
     }

@@ -48,7 +48,8 @@ impl Components {
                 self.exchange.poll(peer_id, &mut context.timers);
                 // Its last full status may have preceded the loss.
                 if self.completeness.awaits_answer(peer_id, group, &self.peers) {
-                    self.exchange.announce(peer_id, &mut context.timers);
+                    self.exchange
+                        .schedule_full_status(peer_id, &mut context.timers);
                 }
             }
             if result.has_lost_cells {
@@ -58,7 +59,8 @@ impl Components {
                 }
                 self.evictions.forget_spared(peer_id);
                 Self::schedule_plan(context);
-                self.exchange.poll_fully(peer_id, &mut context.timers);
+                self.exchange
+                    .request_full_status(peer_id, &mut context.timers);
             }
             // A peer that is awake acks its redeposits.
             let heard_at = self.peers.get_heard_at(peer_id);

@@ -75,7 +75,8 @@ impl Components {
             .drive(&mut self.roster, &self.identities, context)?;
         for peer_id in group.iterate_peer_ids() {
             if self.roster.is_forked() && !was_forked {
-                self.exchange.announce(peer_id, &mut context.timers);
+                self.exchange
+                    .schedule_full_status(peer_id, &mut context.timers);
             }
         }
         Ok(())
@@ -134,7 +135,8 @@ impl Components {
         context.session.discard_replies();
         for peer_id in self.peers.iterate_peer_ids() {
             self.outbox.rewind(peer_id);
-            self.exchange.poll_fully(peer_id, &mut context.timers);
+            self.exchange
+                .request_full_status(peer_id, &mut context.timers);
         }
         self.repeat_redeposits(context);
     }
@@ -169,7 +171,7 @@ impl Components {
             // The relay may have lost the fork signal, so the status suffices. The check seals it again.
             if !self.roster.is_forked() {
                 self.roster.mark_forked();
-                self.announce_to_peers(context);
+                self.schedule_full_statuses(context);
             }
             self.replay.request_fork_check();
         }
@@ -205,7 +207,7 @@ impl Components {
         )?;
         if has_ended {
             self.advance_blob_states(group);
-            self.announce_to_peers(context);
+            self.schedule_full_statuses(context);
         }
         Ok(has_ended)
     }

@@ -73,7 +73,7 @@ impl Components {
     /// Tells the members of a restore that this device assumes.
     pub(super) fn announce_restore(&mut self, context: &mut Context) {
         self.history.record_copy(self.identities.get_current_id());
-        self.announce_to_peers(context);
+        self.schedule_full_statuses(context);
     }
 
     /// Stops waiting for the original once the epoch is known to be the last.
@@ -84,7 +84,7 @@ impl Components {
                 return self.continue_as_copy(context);
             }
             self.completeness.continue_as_original();
-            self.announce_to_peers(context);
+            self.schedule_full_statuses(context);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::exchange::{Exchange, StatusPlan};
 use crate::group::Group;
 use crate::history::{BranchId, History, Watermarks};
 use crate::identity::DeviceId;
-use crate::links::LinkSummary;
+use crate::message::LinkSummary;
 use crate::message::{BranchSummary, Inventory, Lag, Report, Status};
 use crate::reader::Source;
 use crate::record::RecordId;
@@ -213,7 +213,8 @@ impl Components {
         let is_stale = status.counter < self.exchange.get_seen_counter(sender);
         let is_newest = self.exchange.record_status(sender, status.counter);
         if status.is_poll && status.inventory.is_some() {
-            self.exchange.announce(sender, &mut context.timers);
+            self.exchange
+                .schedule_full_status(sender, &mut context.timers);
         } else if status.is_poll || is_stale {
             // The reply tells a copy that has fallen behind which counter to continue from.
             context.timers.start(Timer::Status(sender), Duration::ZERO);
@@ -289,7 +290,8 @@ impl Components {
             if stream.has_unacknowledged_before_break(id.index, peer_id)
                 && self.peers.contains_peer(peer_id)
             {
-                self.exchange.announce(peer_id, &mut context.timers);
+                self.exchange
+                    .schedule_full_status(peer_id, &mut context.timers);
             }
         }
     }

@@ -2,51 +2,11 @@
 //! [`Completeness`](crate::completeness::Completeness).
 
 use super::Components;
-use crate::completeness::{InboxFacts, Verdict, WaitCause};
+use crate::completeness::{InboxFacts, SyncState, Verdict, WaitCause};
 use crate::context::Context;
 use crate::database::Database;
 use crate::identity::DeviceId;
 use crate::storage::StorageResult;
-
-/// How complete the inbox is.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SyncState {
-    /// The device is not connected, or the relay has not sent all that it has.
-    Draining,
-    /// The relay has answered that no member has added this device.
-    NotInGroup,
-    /// The mailboxes are drained, and something must come from a peer.
-    Waiting {
-        /// The number of blobs that are known to be missing. It may be 0 while a new device, a copy,
-        /// or a device whose mailbox the relay has lost waits to be told which blobs exist.
-        missing: u64,
-        /// The members that may have them. Removing these by force turns the wait into a loss report.
-        /// After relay data loss, a restored device's own ID stands for its original.
-        silent_members: Vec<DeviceId>,
-    },
-    /// Every blob that was sent to this device before its drain began, and its history, is in the
-    /// inbox or in a loss report.
-    Synced {
-        /// The number of members, this device included.
-        members: usize,
-        /// The number of [deferred](crate::InboxContent::Deferred) blobs that may still arrive.
-        deferred_count: u64,
-    },
-    /// This device was removed, or has left.
-    Removed,
-    /// The relay has lost confirmed writes, and the group has two roster logs since. Link the devices
-    /// again.
-    Forked,
-}
-
-impl SyncState {
-    /// Keeps only the states that no drain changes.
-    pub(crate) fn forget_drain(&mut self) {
-        if !matches!(self, Self::Removed | Self::Forked) {
-            *self = Self::Draining;
-        }
-    }
-}
 
 impl Components {
     pub fn compute_sync_state(&mut self, context: &mut Context) -> StorageResult<SyncState> {
@@ -100,7 +60,7 @@ impl Components {
             });
         }
         let verdict = self.completeness.judge_inbox(InboxFacts {
-            head_requests: &self.reassembly.head_requests,
+            has_discarded_fragments: self.reassembly.head_requests.has_any_gap(),
             has_missing_blobs: has_gaps || self.history.count_owed_deferred() > 0,
             has_confirmed_token: self.reader.checkpoint.has_confirmed_token(group.epoch),
             has_unread_import_slots: self.import.has_unread_slots(),
@@ -148,7 +108,9 @@ impl Components {
     /// Returns why this member, or copy of one, does not know which blobs exist.
     pub fn find_wait_cause(&self) -> Option<WaitCause> {
         match self.group {
-            Some(_) => (self.completeness).find_wait_cause(&self.reassembly.head_requests),
+            Some(_) => {
+                (self.completeness).find_wait_cause(self.reassembly.head_requests.has_any_gap())
+            }
             None => self.find_blocking_original().map(|_| WaitCause::FullGroup),
         }
     }

@@ -32,7 +32,8 @@ impl Components {
     pub(super) fn announce_push_state(&mut self, group: &Group, context: &mut Context) {
         if self.registration.poll_call(context) {
             for peer_id in group.iterate_peer_ids() {
-                self.exchange.announce(peer_id, &mut context.timers);
+                self.exchange
+                    .schedule_full_status(peer_id, &mut context.timers);
             }
         }
         if !self.is_listening(context) {

@@ -238,7 +238,7 @@ impl Planner<'_> {
             after_seq: seqs.start,
             through_seq: seqs.end,
             redeposit,
-            status_counter: self.inputs.exchange.announce(owner_id, timers),
+            status_counter: self.inputs.exchange.schedule_full_status(owner_id, timers),
         };
         if let Some(author) = copies.find_author_to_notify(self.inputs.group) {
             timers.start(Timer::Status(author), Duration::ZERO);
@@ -393,7 +393,7 @@ impl Planner<'_> {
                 if !branch.get_watermarks(peer_id).is_evicted() {
                     self.inputs
                         .exchange
-                        .announce(peer_id, &mut self.context.timers);
+                        .schedule_full_status(peer_id, &mut self.context.timers);
                 }
             }
         }
@@ -439,7 +439,7 @@ impl Planner<'_> {
             for peer_id in polled_ids.filter(|peer_id| group.peers.contains_key(peer_id)) {
                 self.inputs
                     .exchange
-                    .poll_fully(peer_id, &mut self.context.timers);
+                    .request_full_status(peer_id, &mut self.context.timers);
             }
         }
         Some(takeover)

@@ -91,9 +91,13 @@ pub(crate) struct ReleaseInputs<'a> {
 }
 
 impl Releases {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.tasks
-            .transfer(database, Singleton::Releases, direction)
+            .transfer_state(database, Singleton::Releases, direction)
     }
 
     /// Drops the releases from members' mailboxes, whose second holder may be removed now.

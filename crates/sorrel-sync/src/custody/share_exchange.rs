@@ -44,10 +44,15 @@ pub(crate) struct StoredShares {
 }
 
 impl ShareExchange {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.failures
-            .transfer(database, Singleton::ShareFailures, direction)?;
-        self.stored.transfer(database, Singleton::Shares, direction)
+            .transfer_state(database, Singleton::ShareFailures, direction)?;
+        self.stored
+            .transfer_state(database, Singleton::Shares, direction)
     }
 
     pub fn enter_epoch(&mut self) {

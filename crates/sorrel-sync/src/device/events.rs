@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use sorrel_wire::mailbox::RefusalReason;
 
-use crate::components::{Components, SyncState};
+use crate::completeness::SyncState;
+use crate::components::Components;
 use crate::database::Database;
 use crate::error::Rejection;
 use crate::history::{History, Origin};

@@ -2,11 +2,13 @@
 
 use super::{Device, Event};
 use crate::changes::{ChangeState, RejectedChange};
-use crate::components::{Components, SyncState};
+use crate::completeness::SyncState;
+use crate::components::Components;
 use crate::error::DeviceError;
-use crate::holders::Handover;
+use crate::handover_slot::Handover;
 use crate::identity::{DeviceId, LinkCode};
-use crate::roster::{Change, ChangeId, MAX_GROUP_DEVICES, Member};
+use crate::limits::MAX_GROUP_DEVICES;
+use crate::roster::{Change, ChangeId, Member};
 use crate::storage::Storage;
 
 impl<S: Storage> Device<S> {

@@ -2,9 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use rand::RngExt;
-use sorrel_wire::{Cell, CellId, MailboxId, WriteKey};
+use sorrel_wire::{Cell, MailboxId, WriteKey};
 
 use super::Device;
 use crate::context::Context;
@@ -12,12 +11,12 @@ use crate::database::{Key, Table};
 use crate::envelope::MessageKind;
 use crate::error::DeviceError;
 use crate::history::{BranchId, Cursor, InboxBounds, StoredContent, StoredRecord};
+use crate::hooks::CellTrace;
 use crate::identity::{DeviceId, Secret};
 use crate::message::encode_record;
-use crate::outgoing::{MessageKeys, OutgoingMessage};
+use crate::outgoing::OutgoingMessage;
 use crate::record::{BlobId, RecordHeader, RecordId, compute_payload_hash};
 use crate::roster::{Epoch, Welcome};
-use crate::session::Address;
 use crate::storage::Storage;
 
 /// The defect of a record that decrypts under its recipient's link key.
@@ -29,72 +28,12 @@ pub enum Forgery {
     BadSignature,
 }
 
-/// Says what the cells of a message carry, which the device is about to append.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct CellTrace {
-    /// Their mailbox.
-    pub mailbox_id: MailboxId,
-    /// All cells of the message.
-    pub cell_ids: Vec<CellId>,
-    /// Its record, or the last of several consecutive ones.
-    pub record_id: RecordId,
-    /// Why the device uploads it.
-    pub kind: UploadKind,
-}
-
-/// The kinds of messages that carry records.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum UploadKind {
-    /// A copy from the outbox.
-    Original,
-    /// Part of an answer to a repair request.
-    Answer,
-    /// A copy in the device's redeposit with that number.
-    Redeposit(u64),
-}
-
 /// What a member of one epoch can write to.
 pub struct EpochWriteKeys {
     /// Each member's mailbox.
     pub mailboxes: Vec<(DeviceId, WriteKey)>,
     /// The slot of the entry that follows the epoch.
     pub next_slot: WriteKey,
-}
-
-#[derive(Default)]
-pub(crate) struct Hooks {
-    plaintext_editor: Option<fn(&mut Vec<u8>)>,
-    /// `None` until the first [`Device::take_cell_traces`], so other users pay nothing.
-    traces: Option<Vec<CellTrace>>,
-}
-
-impl Hooks {
-    pub fn trace_message(
-        &mut self,
-        keys: &MessageKeys,
-        address: &Address,
-        record_id: RecordId,
-        kind: UploadKind,
-    ) {
-        if let Some(traces) = &mut self.traces {
-            let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, address));
-            traces.push(CellTrace {
-                mailbox_id: address.mailbox_id,
-                cell_ids: cell_ids.collect(),
-                record_id,
-                kind,
-            });
-        }
-    }
-
-    pub fn edit_plaintext(&self, plaintext: Bytes) -> Bytes {
-        let Some(edit) = self.plaintext_editor else {
-            return plaintext;
-        };
-        let mut buffer = plaintext.into();
-        edit(&mut buffer);
-        buffer.into()
-    }
 }
 
 impl<S: Storage> Device<S> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::StoredRecord;
 use crate::database::{Database, Key, Table};
 use crate::identity::DeviceId;
+use crate::message::LossCause;
 use crate::record::{BlobId, RecordId};
 use crate::storage::StorageResult;
 
@@ -81,25 +82,6 @@ pub enum InboxContent {
         /// Why there is no proof.
         cause: LossCause,
     },
-}
-
-/// Why the inbox has a [`LostHistory`](InboxContent::LostHistory) entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LossCause {
-    /// A release before 0.4.0 has stored the entry, without its cause.
-    Unrecorded,
-    /// The relay has lost data, which may include this device's mailbox. Every recovery ends with this entry,
-    /// although usually no blob is missing. Later devices inherit it.
-    RelayDataLoss,
-    /// No member is left that knows the last blob of every sender. Later devices inherit the entry.
-    NoMemberWithHeads,
-    /// A sender of lost blobs was restored or cloned, and may have sent further lost blobs with the numbers
-    /// of received ones.
-    ForkedSender,
-    /// The directory is a copy, and no member can say what its original has sent or received.
-    CopiedDirectory,
-    /// Release 0.1.0 has left blobs out of the inbox, or has left cells that cannot be read.
-    Import,
 }
 
 /// The stored form of [`InboxContent`].

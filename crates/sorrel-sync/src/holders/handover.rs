@@ -7,8 +7,7 @@
 //! slot at any later time. So a handover ends with a *barrier*: an entry that follows the polls in the
 //! roster log. An earlier claim has then either won, or is checked again after a drain.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -17,26 +16,12 @@ use super::{HandoverCalls, Holders, Holdings, count_stored_outside};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::group::Group;
+use crate::handover_slot::HandoverSlot;
 use crate::history::{BranchId, History};
 use crate::identity::DeviceId;
 use crate::peer_table::PeerTable;
 use crate::record::{BlobId, MAX_BLOB_BYTES};
 use crate::timers::{Timer, Timers};
-
-/// A running [handover](crate::Device::start_handover). Dropping it cancels one that has not succeeded.
-#[must_use]
-pub struct Handover(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
-
-/// Whether this process hands over. Unlike a component, it outlives a rollback.
-#[derive(Default)]
-pub(crate) struct HandoverSlot {
-    running: Weak<()>,
-    /// The ID of the last call in [`HandoverCalls`].
-    call_id: Option<u64>,
-    has_succeeded: bool,
-    /// The successor of each call that has shared `running`.
-    successor_ids: BTreeSet<Option<DeviceId>>,
-}
 
 /// The polls of this process's handover.
 #[derive(Default)]
@@ -73,46 +58,6 @@ struct Poll {
     min_lag_count: u64,
 }
 
-impl HandoverSlot {
-    pub fn start_handover(&mut self, successor_id: Option<DeviceId>) -> Handover {
-        if self.running.strong_count() == 0 {
-            self.successor_ids.clear();
-            if std::mem::take(&mut self.has_succeeded) {
-                self.call_id = None;
-            }
-        }
-        self.successor_ids.insert(successor_id);
-        let token = self.running.upgrade().unwrap_or_default();
-        self.running = Arc::downgrade(&token);
-        Handover(token)
-    }
-
-    /// Iterates over the successors of the running handover.
-    pub fn iterate_successor_ids(&self) -> impl Iterator<Item = Option<DeviceId>> {
-        let successor_ids = self.successor_ids.iter().copied();
-        successor_ids.filter(|_| self.running.strong_count() > 0)
-    }
-
-    /// The app may wipe the device at any time from now on.
-    pub fn record_success(&mut self) {
-        self.has_succeeded = true;
-    }
-
-    pub fn is_active(&self) -> bool {
-        self.has_succeeded || self.running.strong_count() > 0
-    }
-
-    /// Returns the ID of the running call, once it has begun to poll.
-    pub fn get_running_id(&self) -> Option<u64> {
-        self.call_id.filter(|_| self.running.strong_count() > 0)
-    }
-
-    /// Returns the ID of the last call if it has ended without a success.
-    pub fn get_failed_id(&self) -> Option<u64> {
-        (self.call_id).filter(|_| self.running.strong_count() == 0 && !self.has_succeeded)
-    }
-}
-
 impl HandoverPolls {
     /// Discards the answers so far.
     pub fn restart_polls(&mut self) {
@@ -145,7 +90,7 @@ impl HandoverPolls {
             self.subject = Some((group.epoch, group.own_id));
             self.barrier = Barrier::Logged;
             for (&peer_id, poll) in &mut self.polls {
-                poll.current_counter = exchange.announce(peer_id, timers);
+                poll.current_counter = exchange.schedule_full_status(peer_id, timers);
             }
             timers.start(Timer::CustodyPlan, Duration::ZERO);
         }
@@ -161,7 +106,7 @@ impl HandoverPolls {
         context: &mut Context,
     ) {
         let (slot, timers) = (&mut context.handover, &mut context.timers);
-        if slot.running.strong_count() > 0 {
+        if slot.is_running() {
             slot.call_id.get_or_insert_with(|| context.rng.random());
         }
         let (running_id, is_app) = (
@@ -176,7 +121,7 @@ impl HandoverPolls {
             if self.calls.is_empty() && holdings.is_handing_over() {
                 holdings.set_handing_over(false);
                 for peer_id in group.iterate_peer_ids() {
-                    exchange.announce(peer_id, timers);
+                    exchange.schedule_full_status(peer_id, timers);
                 }
             }
             return;
@@ -187,7 +132,7 @@ impl HandoverPolls {
             self.subject = subject;
             let entry_count = history.get_inbox().count_appended();
             let polls = group.iterate_peer_ids().map(|peer_id| {
-                let first_counter = exchange.announce(peer_id, timers);
+                let first_counter = exchange.schedule_full_status(peer_id, timers);
                 exchange.poll(peer_id, timers);
                 (
                     peer_id,
@@ -243,7 +188,7 @@ impl HandoverPolls {
             if poll.entry_count != entry_count && !exchange.is_polled(peer_id) {
                 poll.entry_count = entry_count;
                 if holders.count_unstated(history, peer_id) > 0 {
-                    exchange.poll_fully(peer_id, &mut context.timers);
+                    exchange.request_full_status(peer_id, &mut context.timers);
                 }
             }
         }

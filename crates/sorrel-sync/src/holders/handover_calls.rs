@@ -28,9 +28,13 @@ pub(crate) struct HandoverCall {
 }
 
 impl HandoverCalls {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.calls
-            .transfer(database, Singleton::HandoverCalls, direction)
+            .transfer_state(database, Singleton::HandoverCalls, direction)
     }
 
     pub fn record_inherited(&mut self) {

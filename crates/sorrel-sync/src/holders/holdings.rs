@@ -42,9 +42,13 @@ pub(crate) struct LossSummary {
 }
 
 impl Holdings {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.stored
-            .transfer(database, Singleton::OwnHoldings, direction)
+            .transfer_state(database, Singleton::OwnHoldings, direction)
     }
 
     pub fn is_initial_sync(&self, own_id: DeviceId) -> bool {
@@ -61,7 +65,7 @@ impl Holdings {
         if self.is_initial_sync(group.own_id) && history.count_missing_records() == 0 {
             self.stored.completed_id = Some(group.own_id);
             for peer_id in group.iterate_peer_ids() {
-                exchange.announce(peer_id, timers);
+                exchange.schedule_full_status(peer_id, timers);
             }
         }
     }
@@ -97,7 +101,7 @@ impl Holdings {
         {
             self.stored.announced_losses = losses;
             for peer_id in group.iterate_peer_ids() {
-                exchange.announce(peer_id, timers);
+                exchange.schedule_full_status(peer_id, timers);
             }
         }
     }

@@ -95,7 +95,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         [core.sent_seq, core.delivered_seq],
         confirmed_seqs,
     );
-    outbox.transfer(database, Direction::Save)?;
+    outbox.transfer_state(database, Direction::Save)?;
     let mut completeness = Completeness::default();
     if core.progress != JoinProgress::AwaitingHeads {
         completeness.assume_heads();
@@ -103,7 +103,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     if database.storage.is_copy_of_version_1() {
         completeness.handle_untraceable_copy();
     }
-    completeness.transfer(database, Direction::Save)?;
+    completeness.transfer_state(database, Direction::Save)?;
     let mut history = History::from_imported(core.inbox, streams.into_values());
     for author in Vec::from_iter(history.iterate_authors()) {
         let stream = history.get_stream(author).expect("author was listed");
@@ -118,8 +118,8 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     let mut roster = Roster::default();
     roster.list_imported_devices(backlog.list_devices(identity.device_id));
     omissions.resolve_records(&mut history, database)?;
-    history.transfer(database, Direction::Save)?;
-    roster.transfer(database, Direction::Save)?;
+    history.transfer_state(database, Direction::Save)?;
+    roster.transfer_state(database, Direction::Save)?;
 
     let recent = core.generation.saturating_sub(RETAINED_GENERATION_COUNT)..=core.generation;
     let generations = BTreeSet::from_iter(
@@ -128,7 +128,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
             .chain([0]),
     );
     heard_ids.extend(backlog.list_heard_ids(identity.device_id));
-    Import::new(backlog, generations, heard_ids).transfer(database, Direction::Save)
+    Import::new(backlog, generations, heard_ids).transfer_state(database, Direction::Save)
 }
 
 /// Converts the inbox entries and the idempotency keys.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::first_entry::FirstEpoch;
 use super::roster::Roster as OldRoster;
 use crate::identity::DeviceId;
-use crate::roster::MAX_GROUP_DEVICES;
+use crate::limits::MAX_GROUP_DEVICES;
 
 /// Most slots that are read after the candidate's. A removed device can fill any number.
 const MAX_LATER_SLOT_COUNT: u32 = 2 * MAX_GROUP_DEVICES as u32;

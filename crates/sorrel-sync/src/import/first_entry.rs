@@ -15,11 +15,10 @@ use super::backlog::Backlog;
 use super::roster::{Change as OldChange, Entry, Roster as OldRoster};
 use crate::context::Context;
 use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
+use crate::limits::MAX_GROUP_DEVICES;
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{
-    Change, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret, Slot, Welcome,
-};
+use crate::roster::{Change, GroupId, Member, Members, Roster, SealedSecret, Slot, Welcome};
 use crate::storage::StorageResult;
 
 /// Most removed devices that the entry names. With them the largest group still fits a slot.

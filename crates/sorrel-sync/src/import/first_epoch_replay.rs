@@ -34,9 +34,13 @@ enum Step {
 }
 
 impl FirstEpochReplay {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.is_due
-            .transfer(database, Singleton::FirstEpochReplay, direction)
+            .transfer_state(database, Singleton::FirstEpochReplay, direction)
     }
 
     /// Records that the later epochs are being repeated. The welcomes follow, so that a member which

@@ -13,9 +13,10 @@ use super::roster::Entry;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::identity::{DeviceId, PublicIdentity, Secret};
+use crate::limits::MAX_GROUP_DEVICES;
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{GroupId, MAX_GROUP_DEVICES, Roster, Slot};
+use crate::roster::{GroupId, Roster, Slot};
 use crate::storage::StorageResult;
 use crate::time::Backoff;
 use crate::timing::JOIN_REQUEST_BACKOFF;
@@ -76,8 +77,12 @@ impl JoinClaim {
 }
 
 impl JoinRequests {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        (self.removed_ids).transfer(database, Singleton::JoinRequests, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        (self.removed_ids).transfer_state(database, Singleton::JoinRequests, direction)
     }
 
     pub(super) fn start_reading(&mut self, removed_ids: BTreeSet<DeviceId>) {

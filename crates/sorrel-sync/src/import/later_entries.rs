@@ -48,8 +48,12 @@ enum Step {
 }
 
 impl LaterEntries {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        (self.watch).transfer(database, Singleton::LaterEntries, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        (self.watch).transfer_state(database, Singleton::LaterEntries, direction)
     }
 
     pub(super) fn start_watch(&mut self, watch: Watch) {

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use super::headers::remove_headers;
 use crate::database::{Database, Key, PagedScan, Table};
-use crate::history::{Cursor, History, LossCause, Origin, StoredContent, StoredRecord, Stream};
+use crate::history::{Cursor, History, Origin, StoredContent, StoredRecord, Stream};
 use crate::identity::DeviceId;
+use crate::message::LossCause;
 use crate::record::RecordId;
 use crate::storage::StorageResult;
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 
 use crate::identity::Secret;
+use crate::message::{KeyId, LinkSummary, OfferAnswer};
 use crate::time::Instant;
 use crate::timing::{REKEY_INTERVAL, Timing};
 
@@ -22,9 +23,6 @@ const HPKE_INFO: &[u8] = b"sorrel1 link key";
 /// Most link keys kept. Each removal within the retention time adds one.
 const MAX_KEY_COUNT: usize = 64;
 
-/// Names a link key or an offer: a hash of it.
-type KeyId = [u8; 8];
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Link {
     /// Oldest first.
@@ -32,7 +30,7 @@ pub(crate) struct Link {
     sending_key_id: Option<KeyId>,
     offer: Option<Offer>,
     last_offer_at: Option<Instant>,
-    answer: Option<Answer>,
+    answer: Option<OfferAnswer>,
     is_rekey_required: bool,
 }
 
@@ -49,22 +47,6 @@ struct LinkKey {
 struct Offer {
     seed: Secret,
     public_key: Bytes,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Answer {
-    offer_id: KeyId,
-    encapsulated_key: Bytes,
-}
-
-/// One side's state of a link, as part of a status.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct LinkSummary {
-    /// The keys that the sender can decrypt with, and is not about to erase.
-    key_ids: Vec<KeyId>,
-    sending_key_id: Option<KeyId>,
-    offer: Option<Bytes>,
-    answer: Option<Answer>,
 }
 
 /// What a [`LinkSummary`] changed.
@@ -194,7 +176,7 @@ impl Link {
             .ok()?;
         let mut secret = Secret([0; 32]);
         context.export(&[], &mut secret.0).ok()?;
-        self.answer = Some(Answer {
+        self.answer = Some(OfferAnswer {
             offer_id: offer_id?,
             encapsulated_key: encapsulated_key.to_bytes().to_vec().into(),
         });

@@ -22,9 +22,9 @@ use super::{
     HeadsState, Inventory, Lag, LostHistory, RecordRange, RecoveryTrailer, RepairAnswer,
     RepairRequest, Report, ShareBatch, ShareRequest, Status,
 };
-use crate::history::LossCause;
 use crate::identity::{DeviceId, PublicIdentity};
-use crate::links::LinkSummary;
+use crate::message::LinkSummary;
+use crate::message::LossCause;
 use crate::record::{Position, RecordId};
 
 // Values of `lost_history_epoch` without `has_heads`.

@@ -88,13 +88,13 @@ impl CheckpointState {
         *self.stored = StoredCheckpoint::default();
     }
 
-    pub(super) fn transfer(
+    pub(super) fn transfer_state(
         &mut self,
         database: &mut Database,
         direction: Direction,
     ) -> StorageResult {
         self.stored
-            .transfer(database, Singleton::Checkpoint, direction)
+            .transfer_state(database, Singleton::Checkpoint, direction)
     }
 
     /// Returns the epoch of the checkpoint, if its mailbox must be read before that of `current_epoch`.

@@ -27,7 +27,7 @@ pub(crate) struct Subscription {
     is_checked: bool,
     loss_notice: Option<LossNotice>,
     is_caught_up: bool,
-    /// It is a [`StatusPass`](super::StatusPass).
+    /// It is a [status pass](crate::status_pass).
     pub is_status_pass: bool,
     cell_count: usize,
     unacked_ids: Vec<CellId>,

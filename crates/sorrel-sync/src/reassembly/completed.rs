@@ -31,7 +31,11 @@ pub(super) struct CompletedMessages {
 }
 
 impl CompletedMessages {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         match direction {
             Direction::Load => self.is_loaded = false,
             Direction::Save => self.save_last_page(database)?,
@@ -115,18 +119,18 @@ mod tests {
         let mut processes = [(); 2].map(|()| CompletedMessages::default());
         for start in (0..2 * capacity).step_by(100) {
             let process = &mut processes[start as usize / 100 % 2];
-            process.transfer(database, Direction::Load).unwrap();
+            process.transfer_state(database, Direction::Load).unwrap();
             for message_id in start..start + 100 {
                 process.insert(create_id(message_id), database).unwrap();
             }
-            process.transfer(database, Direction::Save).unwrap();
+            process.transfer_state(database, Direction::Save).unwrap();
         }
 
         let pages = database.scan_prefix(Key::new(Table::CompletedMessages), usize::MAX);
         let pages: Vec<(_, Vec<MessageDigest>)> = pages.unwrap();
         assert_eq!(pages.len() as u64, MAX_PAGE_COUNT);
         for mut process in processes {
-            process.transfer(database, Direction::Load).unwrap();
+            process.transfer_state(database, Direction::Load).unwrap();
             let mut contains = |index| process.contains(create_id(index), database).unwrap();
             assert!((capacity + 200..2 * capacity).all(&mut contains));
             assert!(!contains(0) && !contains(3 * capacity));

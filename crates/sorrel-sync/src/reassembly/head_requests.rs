@@ -40,9 +40,13 @@ enum RequestState {
 }
 
 impl HeadRequests {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.requests
-            .transfer(database, Singleton::HeadRequests, direction)
+            .transfer_state(database, Singleton::HeadRequests, direction)
     }
 
     /// Returns whether fragments of `sender` were deleted, and it has not named their records.
@@ -80,11 +84,12 @@ impl HeadRequests {
                 continue;
             }
             if has_heads(peer_id) {
-                let (epoch, counter) = (group.epoch, exchange.announce(peer_id, timers));
+                let (epoch, counter) =
+                    (group.epoch, exchange.schedule_full_status(peer_id, timers));
                 exchange.poll(peer_id, timers);
                 self.get_request_mut(peer_id).state = RequestState::Sent { epoch, counter };
             } else if may_answer_with_heads(peer_id) && !exchange.is_polled(peer_id) {
-                exchange.poll_fully(peer_id, timers);
+                exchange.request_full_status(peer_id, timers);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Decides what counts in [`Counters::repair_steps`](crate::Counters::repair_steps).
 
 use super::Repair;
-use crate::components::SyncState;
+use crate::completeness::SyncState;
 use crate::context::Context;
 use crate::envelope::MessageKind;
 use crate::history::History;

@@ -10,9 +10,9 @@ use sorrel_wire::aead::{AeadKey, TAG_BYTES};
 use sorrel_wire::signature::Signature;
 use sorrel_wire::{codec, define_opaque_bytes};
 
-use super::MAX_GROUP_DEVICES;
 use super::slot::Slot;
 use crate::identity::{AgreementKey, DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
+use crate::limits::MAX_GROUP_DEVICES;
 
 /// Identifies a roster change, so that it applies once however often it is proposed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

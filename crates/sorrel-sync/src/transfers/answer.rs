@@ -191,7 +191,7 @@ pub(super) fn pack_records(
             .map(|record| record.id)
             .max()
             .expect("a message has a record"),
-        crate::UploadKind::Answer,
+        crate::hooks::UploadKind::Answer,
     );
     Ok(message)
 }

@@ -72,9 +72,13 @@ struct Window {
 }
 
 impl RedepositState {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        (self.pressured_ids).transfer(database, Singleton::PressuredOwners, direction)?;
-        (self.rewind_backoffs).transfer(database, Singleton::RewindBackoffs, direction)
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        (self.pressured_ids).transfer_state(database, Singleton::PressuredOwners, direction)?;
+        (self.rewind_backoffs).transfer_state(database, Singleton::RewindBackoffs, direction)
     }
 
     pub fn discard_requests(&mut self) {
@@ -197,7 +201,7 @@ impl Transfers {
             &message.keys,
             inputs.group.get_address(owner_id),
             record.id,
-            crate::UploadKind::Redeposit(section.number),
+            crate::hooks::UploadKind::Redeposit(section.number),
         );
         Ok(Some((message, Label::Redeposit(section))))
     }

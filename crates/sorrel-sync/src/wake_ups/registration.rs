@@ -73,11 +73,15 @@ enum Step {
 }
 
 impl Registration {
-    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
         self.is_publication_due
-            .transfer(database, Singleton::DuePublication, direction)?;
+            .transfer_state(database, Singleton::DuePublication, direction)?;
         self.stored
-            .transfer(database, Singleton::PushRegistration, direction)
+            .transfer_state(database, Singleton::PushRegistration, direction)
     }
 
     pub fn get_ticket(&self) -> Option<&WakeTicket> {

@@ -119,7 +119,7 @@ impl Planner<'_> {
         {
             self.inputs
                 .exchange
-                .poll_fully(owner_id, &mut self.context.timers);
+                .request_full_status(owner_id, &mut self.context.timers);
         }
         false
     }
@@ -230,7 +230,7 @@ impl Planner<'_> {
                 exchange.poll(peer_id, timers);
                 // Only a full answer makes a member the holder of another author's blobs.
                 if peer_id == owner_id || has_timed_out {
-                    exchange.announce(peer_id, timers);
+                    exchange.schedule_full_status(peer_id, timers);
                 }
                 timers.start(Timer::CustodyPlan, timing.get_holder_timeout());
             }

@@ -13,8 +13,9 @@ use crate::completeness::{
     StoredCompleteness,
 };
 use crate::database::{Database, Key, Singleton};
-use crate::history::{LossCause, StoredHistory};
+use crate::history::StoredHistory;
 use crate::identity::DeviceId;
+use crate::message::LossCause;
 use crate::message::LostHistory;
 use crate::storage::StorageResult;
 
@@ -150,12 +151,14 @@ mod tests {
         let mut completeness = Completeness::default();
         database.converted_entries.clear();
         convert_entries(database).unwrap();
-        completeness.transfer(database, Direction::Load).unwrap();
+        completeness
+            .transfer_state(database, Direction::Load)
+            .unwrap();
         completeness
     }
 
     fn find_wait_cause(database: &mut Database) -> Option<WaitCause> {
-        load_completeness(database).find_wait_cause(&Default::default())
+        load_completeness(database).find_wait_cause(false)
     }
 
     #[test]
@@ -191,7 +194,9 @@ mod tests {
         assert!(completeness.is_restore_proven());
 
         completeness.continue_as_copy();
-        completeness.transfer(database, Direction::Save).unwrap();
+        completeness
+            .transfer_state(database, Direction::Save)
+            .unwrap();
 
         assert_eq!(find_wait_cause(database), Some(WaitCause::History));
     }
