@@ -13,16 +13,16 @@ use sorrel_wire::mailbox::WriteOperation;
 
 pub(crate) use self::reports::UnreportedRejections;
 pub use self::reports::{RejectedChange, RequestedChange};
-use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Singleton};
-use crate::error::Rejection;
-use crate::identity::{DeviceId, PublicIdentity};
-use crate::limits::MAX_GROUP_DEVICES;
-use crate::membership::get_slot_value;
-use crate::reader::{Reader, Ticket};
-use crate::request::Requests;
+use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::error::Rejection;
+use crate::base::identity::{DeviceId, PublicIdentity};
+use crate::base::limits::MAX_GROUP_DEVICES;
+use crate::base::storage::StorageResult;
+use crate::mailbox::reader::{Reader, Ticket};
+use crate::roster::membership::get_slot_value;
 use crate::roster::{Change, ChangeId, GroupId, LogPosition, Roster, Slot};
-use crate::storage::StorageResult;
+use crate::transport::context::Context;
+use crate::transport::request::Requests;
 
 /// Most results that stay readable.
 const MAX_FINISHED_COUNT: usize = 64;

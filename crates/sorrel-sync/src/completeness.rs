@@ -26,13 +26,13 @@ pub(crate) use self::restores::{CopyState, RestoreState, TokenHistory};
 pub use self::sync_state::SyncState;
 pub use self::verdicts::WaitCause;
 pub(crate) use self::verdicts::{InboxFacts, Verdict};
-use crate::database::{Cached, Database, Direction, Singleton};
-use crate::encoding::{Tagged, positional};
+use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::encoding::{Tagged, positional};
+use crate::base::storage::StorageResult;
 use crate::history::History;
 use crate::message::LossCause;
 use crate::message::LostHistory;
-use crate::request::Requests;
-use crate::storage::StorageResult;
+use crate::transport::request::Requests;
 
 #[derive(Default)]
 pub(crate) struct Completeness {

@@ -22,14 +22,14 @@ pub(crate) use self::{
     releases::Task,
     share_exchange::{ShareFailure, StoredShares},
 };
-use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Singleton};
-use crate::group::Group;
+use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::time::Instant;
+use crate::base::timers::Timer;
 use crate::history::{Branch, BranchId, Watermarks};
-use crate::identity::DeviceId;
-use crate::storage::StorageResult;
-use crate::time::Instant;
-use crate::timers::Timer;
+use crate::roster::group::Group;
+use crate::transport::context::Context;
 
 /// Has an entry for each branch of another author that some member lacks.
 #[derive(Default)]

@@ -2,6 +2,7 @@
 //!
 //! The submodules add the app's calls. `components` has the protocol.
 
+pub(crate) mod components;
 mod config;
 #[cfg(test)]
 mod copy_tests;
@@ -26,6 +27,7 @@ mod sending;
 #[cfg(feature = "simulation")]
 pub(crate) mod simulation;
 mod sync_calls;
+pub(crate) mod syncs;
 mod torn_copy;
 
 use std::collections::VecDeque;
@@ -41,24 +43,24 @@ pub use self::events::Event;
 use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
 pub use self::sending::{OwnBlob, SendOptions, SendReceipt, validate_send};
+use crate::base::counters::Counters;
+use crate::base::database::{Database, FORMAT_VERSION, Key, Table};
+use crate::base::error::{CloseReason, DeviceError};
+use crate::base::identities::Profile;
+use crate::base::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
+use crate::base::storage::{Storage, StorageError, StorageResult};
+use crate::base::time::{Backoff, Timestamp};
+use crate::base::timers::Timers;
+use crate::base::timing::{DEFAULT_RELEASE_AFTER, RECONNECT_BACKOFF, Timing};
 use crate::completeness::SyncState;
-use crate::components::{AppRequests, Components};
-use crate::context::Context;
-use crate::counters::Counters;
-use crate::database::{Database, FORMAT_VERSION, Key, Table};
-use crate::error::{CloseReason, DeviceError};
-use crate::identities::Profile;
-use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
-use crate::import::convert_database;
+use crate::delivery::transfers::MAX_PACKED_BYTES;
+use crate::device::components::{AppRequests, Components};
+use crate::device::syncs::Syncs;
+use crate::legacy::v1::convert_database;
 use crate::legacy::v3::{self, MIN_READABLE_VERSION};
-use crate::session::Session;
-use crate::storage::{Storage, StorageError, StorageResult};
-use crate::syncs::Syncs;
-use crate::time::{Backoff, Timestamp};
-use crate::timers::Timers;
-use crate::timing::{DEFAULT_RELEASE_AFTER, RECONNECT_BACKOFF, Timing};
-use crate::transfers::MAX_PACKED_BYTES;
-use crate::wake_ups::PushState;
+use crate::peers::wake_ups::PushState;
+use crate::transport::context::Context;
+use crate::transport::session::Session;
 
 /// One device of a group.
 ///

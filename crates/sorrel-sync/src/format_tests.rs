@@ -13,22 +13,22 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
 
-use crate::database::{Database, FORMAT_VERSION, Singleton, Table};
-use crate::encoding::{Encoding as _, Tagged};
-use crate::envelope::{CellKey, CellSealer, Fragment, MessageKind};
+use crate::base::database::{Database, FORMAT_VERSION, Singleton, Table};
+use crate::base::encoding::{Encoding as _, Tagged};
+use crate::base::identity::Secret;
+use crate::base::identity::tests::create_identity;
+use crate::base::time::{Clock, Instant};
+use crate::delivery::reassembly::{Fragments, MessageId};
 use crate::history::{BranchId, InboxBounds, Origin, StoredContent, StoredRecord};
-use crate::identity::Secret;
-use crate::identity::tests::create_identity;
-use crate::import::tests::builder::{build_storage, found_group, sign_record};
+use crate::legacy::v1::tests::builder::{build_storage, found_group, sign_record};
 use crate::legacy::v3;
-use crate::links::Link;
+use crate::mailbox::links::Link;
 use crate::message::LinkSummary;
-use crate::outgoing::OutgoingMessage;
-use crate::reassembly::{Fragments, MessageId};
+use crate::message::envelope::{CellKey, CellSealer, Fragment, MessageKind};
 use crate::roster::{Change, Entry, Epoch, GroupId, Member, Roster, SealedWelcome, Slot, Welcome};
-use crate::session::Address;
 use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
-use crate::time::{Clock, Instant};
+use crate::transport::outgoing::OutgoingMessage;
+use crate::transport::session::Address;
 use crate::*;
 
 /// In the order of the versions that have added them.
@@ -147,7 +147,7 @@ fn assert_tagged_samples<T: serde::Serialize + serde::de::DeserializeOwned>(
     fixtures: &Fixtures,
     name: &str,
 ) where
-    Tagged: encoding::Encoding<T>,
+    Tagged: base::encoding::Encoding<T>,
 {
     let encoding = sorrel_fixtures::Encoding::<T> {
         encode: Tagged::encode,
@@ -160,29 +160,35 @@ fn assert_tagged_samples<T: serde::Serialize + serde::de::DeserializeOwned>(
 fn select_singleton_check(singleton: Singleton) -> SampleCheck {
     match singleton {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
-        Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
+        Singleton::Timers => Fixtures::assert_samples::<BTreeMap<base::timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
         Singleton::PressuredOwners => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::HandoverCalls => {
-            Fixtures::assert_samples::<BTreeMap<u64, holders::HandoverCall>>
+            Fixtures::assert_samples::<BTreeMap<u64, peers::holders::HandoverCall>>
         }
-        Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
+        Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::transport::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<v3::peers::StoredHoldings>,
-        Singleton::OwnHoldings => assert_tagged_samples::<holders::StoredHoldings>,
+        Singleton::OwnHoldings => assert_tagged_samples::<peers::holders::StoredHoldings>,
         Singleton::ShareFailures => {
             Fixtures::assert_samples::<BTreeMap<BranchId, custody::ShareFailure>>
         }
-        Singleton::RetiredAnswers => Fixtures::assert_samples::<Vec<transfers::UnreadAnswer>>,
-        Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<evictions::PrefixRelease>>,
+        Singleton::RetiredAnswers => {
+            Fixtures::assert_samples::<Vec<delivery::transfers::UnreadAnswer>>
+        }
+        Singleton::PrefixReleases => {
+            Fixtures::assert_samples::<ByDevice<delivery::evictions::PrefixRelease>>
+        }
         Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
         Singleton::DuePublication => Fixtures::assert_samples::<bool>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<v3::peers::InitialSyncs>,
-        Singleton::Evictions => assert_tagged_samples::<evictions::StoredEvictions>,
-        Singleton::Answers => Fixtures::assert_samples::<ByDevice<transfers::Answer>>,
-        Singleton::RewindBackoffs => Fixtures::assert_samples::<ByDevice<transfers::RewindBackoff>>,
+        Singleton::Evictions => assert_tagged_samples::<delivery::evictions::StoredEvictions>,
+        Singleton::Answers => Fixtures::assert_samples::<ByDevice<delivery::transfers::Answer>>,
+        Singleton::RewindBackoffs => {
+            Fixtures::assert_samples::<ByDevice<delivery::transfers::RewindBackoff>>
+        }
         Singleton::RequestedReleaseSeqs => {
             Fixtures::assert_samples::<v3::evictions::ByMailbox<u64>>
         }
@@ -193,9 +199,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
         Singleton::Completeness => assert_tagged_samples::<completeness::StoredCompleteness>,
-        Singleton::ReadProgress => assert_tagged_samples::<reader::ReadProgress>,
-        Singleton::Checkpoint => assert_tagged_samples::<reader::StoredCheckpoint>,
-        Singleton::RepairRequests => assert_tagged_samples::<repair::StoredRepair>,
+        Singleton::ReadProgress => assert_tagged_samples::<mailbox::reader::ReadProgress>,
+        Singleton::Checkpoint => assert_tagged_samples::<mailbox::reader::StoredCheckpoint>,
+        Singleton::RepairRequests => assert_tagged_samples::<delivery::repair::StoredRepair>,
         Singleton::Recovery => Fixtures::assert_samples::<v3::completeness::StoredRecovery>,
         Singleton::RelayLosses => Fixtures::assert_samples::<v3::completeness::RelayLosses>,
         Singleton::Restores => Fixtures::assert_samples::<v3::completeness::Restores>,
@@ -216,22 +222,28 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<Option<(u64, DeviceId, sorrel_wire::CellId)>>
         }
         Singleton::ProbedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
-        Singleton::PartialMessages => Fixtures::assert_samples::<transfers::PartialMessages>,
+        Singleton::PartialMessages => {
+            Fixtures::assert_samples::<delivery::transfers::PartialMessages>
+        }
         Singleton::TransferRefusals => {
             Fixtures::assert_samples::<ByDevice<sorrel_wire::mailbox::RefusalReason>>
         }
-        Singleton::SlowLink => Fixtures::assert_samples::<session::SlowLink>,
-        Singleton::HistorySeqs => Fixtures::assert_samples::<ByDevice<outbox::HistorySeqs>>,
+        Singleton::SlowLink => Fixtures::assert_samples::<transport::session::SlowLink>,
+        Singleton::HistorySeqs => {
+            Fixtures::assert_samples::<ByDevice<delivery::outbox::HistorySeqs>>
+        }
         Singleton::RewoundSeqs => Fixtures::assert_samples::<ByDevice<Vec<u64>>>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<v3::reader::StoredReader>,
-        Singleton::Reassembly => Fixtures::assert_samples::<reassembly::StoredReassembly>,
-        Singleton::HeadRequests => Fixtures::assert_samples::<ByDevice<reassembly::HeadRequest>>,
+        Singleton::Reassembly => Fixtures::assert_samples::<delivery::reassembly::StoredReassembly>,
+        Singleton::HeadRequests => {
+            Fixtures::assert_samples::<ByDevice<delivery::reassembly::HeadRequest>>
+        }
         Singleton::History => Fixtures::assert_samples::<history::StoredHistory>,
-        Singleton::Outbox => Fixtures::assert_samples::<outbox::StoredOutbox>,
-        Singleton::Exchange => Fixtures::assert_samples::<ByDevice<exchange::PeerExchange>>,
-        Singleton::Links => Fixtures::assert_samples::<links::StoredLinks>,
+        Singleton::Outbox => Fixtures::assert_samples::<delivery::outbox::StoredOutbox>,
+        Singleton::Exchange => Fixtures::assert_samples::<ByDevice<peers::exchange::PeerExchange>>,
+        Singleton::Links => Fixtures::assert_samples::<mailbox::links::StoredLinks>,
         Singleton::Liveness => Fixtures::assert_samples::<ByDevice<v3::peers::PeerLiveness>>,
         Singleton::Repair => Fixtures::assert_samples::<v3::repair::StoredRepair>,
         Singleton::Transfers => Fixtures::assert_samples::<v3::evictions::StoredTransfers>,
@@ -239,17 +251,21 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Releases => Fixtures::assert_samples::<ByDevice<Vec<custody::Task>>>,
         Singleton::Shares => Fixtures::assert_samples::<custody::StoredShares>,
         Singleton::EnteredEpoch => Fixtures::assert_samples::<Option<(u64, DeviceId)>>,
-        Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
-        Singleton::LaterEntries => Fixtures::assert_samples::<Option<import::LaterEntriesWatch>>,
+        Singleton::Import => Fixtures::assert_samples::<legacy::v1::StoredImport>,
+        Singleton::LaterEntries => {
+            Fixtures::assert_samples::<Option<legacy::v1::LaterEntriesWatch>>
+        }
         Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
         Singleton::UnprovenSeqs => Fixtures::assert_samples::<Option<ByDevice<u64>>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
         Singleton::AwaitedConfirmations | Singleton::ExcludedSenders | Singleton::HeardPeers => {
             Fixtures::assert_samples::<BTreeSet<DeviceId>>
         }
-        Singleton::PushRegistration => Fixtures::assert_samples::<wake_ups::StoredRegistration>,
+        Singleton::PushRegistration => {
+            Fixtures::assert_samples::<peers::wake_ups::StoredRegistration>
+        }
         Singleton::WakeTickets => Fixtures::assert_samples::<ByDevice<WakeTicket>>,
-        Singleton::WakeUps => Fixtures::assert_samples::<ByDevice<wake_ups::PeerWakeUps>>,
+        Singleton::WakeUps => Fixtures::assert_samples::<ByDevice<peers::wake_ups::PeerWakeUps>>,
     }
 }
 
@@ -258,22 +274,24 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
     Some(match table {
         Table::Payload | Table::Singleton => return None,
         Table::Version => Fixtures::assert_samples::<u32>,
-        Table::Identities => Fixtures::assert_samples::<identities::Profile>,
+        Table::Identities => Fixtures::assert_samples::<base::identities::Profile>,
         Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
         Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
         Table::FirstBlob => Fixtures::assert_samples::<Vec<BlobId>>,
-        Table::Peer => assert_tagged_samples::<peer_table::PeerRecord>,
+        Table::Peer => assert_tagged_samples::<peers::peer_table::PeerRecord>,
         Table::SendKey => Fixtures::assert_samples::<BlobId>,
-        Table::Partial => Fixtures::assert_samples::<reassembly::Partial>,
+        Table::Partial => Fixtures::assert_samples::<delivery::reassembly::Partial>,
         Table::Fragment => Fixtures::assert_samples::<Fragments>,
-        Table::CompletedMessages => Fixtures::assert_samples::<Vec<reassembly::MessageDigest>>,
+        Table::CompletedMessages => {
+            Fixtures::assert_samples::<Vec<delivery::reassembly::MessageDigest>>
+        }
         Table::Stream => Fixtures::assert_samples::<history::Stream>,
         Table::StatedSeqs => Fixtures::assert_samples::<history::StatedSeqs>,
         Table::Epoch => Fixtures::assert_samples::<Epoch>,
         Table::TokenSession => Fixtures::assert_samples::<(u32, u32)>,
         Table::Spool => Fixtures::assert_samples::<Vec<(MessageId, Fragments)>>,
         Table::ImportedCell => Fixtures::assert_samples::<Cell>,
-        Table::ImportedRecord => Fixtures::assert_samples::<import::ImportedRecord>,
+        Table::ImportedRecord => Fixtures::assert_samples::<legacy::v1::ImportedRecord>,
     })
 }
 
@@ -320,13 +338,13 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<message::EncodedTrailer>("recovery-trailer.txt");
     fixtures.assert_samples::<Vec<roster::Transition>>("transitions.txt");
     fixtures.assert_samples::<Entry>("entry.txt");
-    fixtures.assert_samples::<(import::FirstEntry, Signature)>("first-entry.txt");
+    fixtures.assert_samples::<(legacy::v1::FirstEntry, Signature)>("first-entry.txt");
     fixtures.assert_samples::<GroupId>("reservation.txt");
     fixtures.assert_samples::<WakeTicket>("published-ticket.txt");
     fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
-    fixtures.assert_samples::<import::SignedWelcome>("signed-welcome.txt");
+    fixtures.assert_samples::<legacy::v1::SignedWelcome>("signed-welcome.txt");
     fixtures.assert_samples::<Signature>("removal-notice.txt");
-    fixtures.assert_samples::<Vec<import::OldEntry>>("join-request.txt");
+    fixtures.assert_samples::<Vec<legacy::v1::OldEntry>>("join-request.txt");
     fixtures.assert_samples::<Welcome>("welcome.txt");
 }
 
@@ -443,7 +461,7 @@ fn reads_version_3_inbox_entries_as_current_kinds() {
     let (author, data) = (create_identity(1), Bytes::from("blob"));
     let database: &mut Database = &mut Database::new(MemoryStorage::default());
     let ((header, _), salt) = (sign_record(&author, Position::default(), &data), [0; 16]);
-    let payload_hash = record::compute_payload_hash(&salt, &data);
+    let payload_hash = base::record::compute_payload_hash(&salt, &data);
     let record = StoredRecord::new(header, payload_hash, salt, Origin::Holder);
     record.save(Table::Record, database).unwrap();
     (database.put_bytes(record.get_key(Table::Payload), data.clone())).unwrap();
@@ -653,8 +671,8 @@ fn derives_version_2_slot_values_keys_and_identifiers() {
     let record = StoredRecord::new(header, [7; 32], [8; 16], Origin::Holder);
     let history = history::History::default();
     let release_keys = [
-        outbox::derive_original_keys(&record, &history, Secret([9; 32])),
-        transfers::derive_redeposit_keys(&founder, 1, &record, &history),
+        delivery::outbox::derive_original_keys(&record, &history, Secret([9; 32])),
+        delivery::transfers::derive_redeposit_keys(&founder, 1, &record, &history),
     ];
     let [original_key, redeposit_key] =
         release_keys.map(|keys| keys.iterate_release_keys(&create_address()).next().unwrap());

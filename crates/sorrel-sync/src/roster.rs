@@ -1,6 +1,9 @@
 //! The roster log as far as this device has read it: its epochs, their members and their mailboxes.
 
 mod entry;
+pub(crate) mod group;
+pub(crate) mod membership;
+pub(crate) mod replay;
 mod slot;
 mod transition;
 
@@ -18,11 +21,11 @@ pub(crate) use self::slot::{
     Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key, open_welcome,
 };
 pub(crate) use self::transition::{Transition, store_inherited};
-use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
-use crate::identities::Identities;
-use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
-use crate::session::Address;
-use crate::storage::StorageResult;
+use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::base::identities::Identities;
+use crate::base::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
+use crate::base::storage::StorageResult;
+use crate::transport::session::Address;
 
 #[derive(Default)]
 pub(crate) struct Roster(Cached<StoredRoster>);

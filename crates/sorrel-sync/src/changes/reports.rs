@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::{Changes, MAX_FINISHED_COUNT, QueuedChange};
-use crate::error::Rejection;
-use crate::identity::DeviceId;
+use crate::base::error::Rejection;
+use crate::base::identity::DeviceId;
 use crate::roster::{Change, ChangeId, Roster};
 
 /// A roster change that the app has requested.

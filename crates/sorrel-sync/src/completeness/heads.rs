@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Completeness, CopyState};
-use crate::database::Database;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::history::History;
-use crate::identity::DeviceId;
 use crate::message::LossCause;
 use crate::message::{HeadsState, LostHistory};
-use crate::peer_table::PeerTable;
-use crate::storage::StorageResult;
+use crate::peers::peer_table::PeerTable;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Heads {

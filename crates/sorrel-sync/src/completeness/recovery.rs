@@ -8,14 +8,14 @@ use sorrel_wire::loss::LossGeneration;
 
 use super::Completeness;
 use super::heads::{EpochTrust, Heads};
-use crate::database::Database;
-use crate::group::Group;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::history::History;
-use crate::identity::DeviceId;
 use crate::message::HeadsState;
 use crate::message::LossCause;
-use crate::peer_table::PeerTable;
-use crate::storage::StorageResult;
+use crate::peers::peer_table::PeerTable;
+use crate::roster::group::Group;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RecoveryState {

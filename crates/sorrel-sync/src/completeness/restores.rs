@@ -9,12 +9,12 @@ use sorrel_wire::mailbox::WriteResponse;
 
 use super::heads::{EarlyReplay, EpochTrust, Heads};
 use super::{Completeness, Evidence, RecoveryState};
-use crate::context::Context;
-use crate::database::Database;
+use crate::base::database::Database;
+use crate::base::storage::StorageResult;
 use crate::history::History;
 use crate::message::LossCause;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
+use crate::transport::context::Context;
 
 /// Whether this storage is a backup that has kept its original's ID.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

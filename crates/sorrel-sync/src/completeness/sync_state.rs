@@ -1,6 +1,6 @@
 //! What an app learns about its inbox.
 
-use crate::identity::DeviceId;
+use crate::base::identity::DeviceId;
 
 /// How complete the inbox is.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Completeness;
 use super::heads::{EpochTrust, Heads};
-use crate::identity::DeviceId;
+use crate::base::identity::DeviceId;
 use crate::message::HeadsState;
 use crate::roster::Roster;
 

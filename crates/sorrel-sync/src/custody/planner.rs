@@ -10,23 +10,23 @@ use std::time::Duration;
 use super::{
     Copies, Custody, Releases, ShareExchange, Takeover, find_least_watermarks, start_release_timer,
 };
-use crate::context::Context;
-use crate::evictions::EvictionLedger;
-use crate::exchange::Exchange;
-use crate::group::Group;
+use crate::base::identities::Identities;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::time::Instant;
+use crate::base::timers::Timer;
+use crate::base::timing::{REPLY_TIMEOUT, URGENT_PLAN_DELAY};
+use crate::delivery::evictions::EvictionLedger;
+use crate::delivery::outbox::{Outbox, OwnStream};
+use crate::delivery::transfers::Transfers;
 use crate::history::{Branch, BranchId, History};
-use crate::holders::{Holders, Seqs, find_run_start};
-use crate::identities::Identities;
-use crate::identity::DeviceId;
 use crate::message::RecordRange;
-use crate::outbox::{Outbox, OwnStream};
-use crate::peer_table::PeerTable;
+use crate::peers::exchange::Exchange;
+use crate::peers::holders::{Holders, Seqs, find_run_start};
+use crate::peers::peer_table::PeerTable;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
-use crate::time::Instant;
-use crate::timers::Timer;
-use crate::timing::{REPLY_TIMEOUT, URGENT_PLAN_DELAY};
-use crate::transfers::Transfers;
+use crate::roster::group::Group;
+use crate::transport::context::Context;
 
 /// What a plan reads and schedules of the other components.
 pub(crate) struct PlannerInputs<'a> {

@@ -6,21 +6,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Singleton};
-use crate::evictions::EvictionLedger;
-use crate::exchange::{Exchange, ObsoleteStatus};
-use crate::group::Group;
+use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::identities::Identities;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::timers::{Timer, Timers};
+use crate::delivery::evictions::EvictionLedger;
+use crate::delivery::transfers::derive_copy_keys;
 use crate::history::{BranchId, History, Watermarks};
-use crate::holders::{Holders, build_seqs, find_run_end};
-use crate::identities::Identities;
-use crate::identity::DeviceId;
-use crate::outgoing::MessageKeys;
-use crate::request::Requests;
+use crate::peers::exchange::{Exchange, ObsoleteStatus};
+use crate::peers::holders::{Holders, build_seqs, find_run_end};
+use crate::roster::group::Group;
 use crate::roster::{Epoch, Roster};
-use crate::storage::StorageResult;
-use crate::timers::{Timer, Timers};
-use crate::transfers::derive_copy_keys;
+use crate::transport::context::Context;
+use crate::transport::outgoing::MessageKeys;
+use crate::transport::request::Requests;
 
 /// Cells after which a step takes no further record, and keys after which its requests take no further
 /// mailbox. Each step stores its progress.

@@ -11,14 +11,14 @@ use sorrel_wire::mailbox::{
 };
 
 use super::{Copies, PlannerInputs};
-use crate::context::Context;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::timers::Timer;
+use crate::delivery::transfers::derive_copy_keys;
 use crate::history::BranchId;
-use crate::holders::{Seqs, build_seqs};
-use crate::identity::DeviceId;
-use crate::request::Requests;
-use crate::storage::StorageResult;
-use crate::timers::Timer;
-use crate::transfers::derive_copy_keys;
+use crate::peers::holders::{Seqs, build_seqs};
+use crate::transport::context::Context;
+use crate::transport::request::Requests;
 
 /// By mailbox owner.
 #[derive(Default)]

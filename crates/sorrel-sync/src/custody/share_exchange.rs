@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Singleton, Table};
+use crate::base::database::{Cached, Database, Direction, Singleton, Table};
+use crate::base::identity::{DeviceId, Identity};
+use crate::base::record::RecordId;
+use crate::base::shares::{Dealer, combine_shares};
+use crate::base::storage::StorageResult;
+use crate::base::time::Instant;
+use crate::base::timers::Timer;
+use crate::base::timing::URGENT_PLAN_DELAY;
 use crate::history::{BranchId, History};
-use crate::identity::{DeviceId, Identity};
 use crate::message::{MAX_STATUS_SHARES, RecordRange, ShareBatch, ShareRequest};
-use crate::record::RecordId;
-use crate::shares::{Dealer, combine_shares};
-use crate::storage::StorageResult;
-use crate::time::Instant;
-use crate::timers::Timer;
-use crate::timing::URGENT_PLAN_DELAY;
+use crate::transport::context::Context;
 
 #[derive(Default)]
 pub(crate) struct ShareExchange {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use sorrel_wire::signature::VerifyingKey;
 
-use crate::error::DeviceError;
-use crate::identity::MAX_NAME_BYTES;
-use crate::record::MAX_BLOB_BYTES;
-use crate::timing::{DEFAULT_RELEASE_AFTER, MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
+use crate::base::error::DeviceError;
+use crate::base::identity::MAX_NAME_BYTES;
+use crate::base::record::MAX_BLOB_BYTES;
+use crate::base::timing::{DEFAULT_RELEASE_AFTER, MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 
 /// Settings that are stored with a device when it is created.
 #[derive(Debug, Clone)]

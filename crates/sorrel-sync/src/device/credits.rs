@@ -3,8 +3,8 @@
 use sorrel_wire::credit::{CreditTerms, CreditToken};
 
 use super::Device;
-use crate::error::DeviceError;
-use crate::storage::Storage;
+use crate::base::error::DeviceError;
+use crate::base::storage::Storage;
 
 impl<S: Storage> Device<S> {
     /// Returns the gateway's terms, if it requires credits and the device has few tokens left.

@@ -1,6 +1,6 @@
 //! Entries that a storage without checksums returns damaged, or not at all.
 
-use crate::database::Table;
+use crate::base::database::Table;
 use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
 use crate::{DeviceError, StorageError};
 

@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 
 use sorrel_wire::mailbox::RefusalReason;
 
+use crate::base::database::Database;
+use crate::base::error::Rejection;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::completeness::SyncState;
-use crate::components::Components;
-use crate::database::Database;
-use crate::error::Rejection;
+use crate::delivery::outbox::OwnStream;
+use crate::device::components::Components;
 use crate::history::{History, Origin};
-use crate::identity::DeviceId;
-use crate::outbox::OwnStream;
 use crate::roster::{ChangeId, Epoch, Roster};
-use crate::storage::StorageResult;
 
 /// A change since the device was opened.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::faulty_member_tests::{create_group, edit_components};
-use crate::database::Table;
-use crate::envelope::{MAX_FRAGMENT_COUNT, MessageKind};
-use crate::reassembly::{MAX_CELLS_PER_SENDER, MessageId};
+use crate::base::database::Table;
+use crate::delivery::reassembly::{MAX_CELLS_PER_SENDER, MessageId};
+use crate::message::envelope::{MAX_FRAGMENT_COUNT, MessageKind};
 use crate::test_support::{TestDevice, TestRelay};
 use crate::{DeviceId, InboxContent, MAX_BLOB_BYTES, SyncState};
 

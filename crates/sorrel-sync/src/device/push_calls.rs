@@ -3,9 +3,9 @@
 use sorrel_wire::notifier::PushEndpoint;
 
 use super::Device;
-use crate::error::DeviceError;
-use crate::storage::Storage;
-use crate::wake_ups::PushState;
+use crate::base::error::DeviceError;
+use crate::base::storage::Storage;
+use crate::peers::wake_ups::PushState;
 
 impl<S: Storage> Device<S> {
     /// Registers, replaces or removes the endpoint at which the other members wake this device. Setting

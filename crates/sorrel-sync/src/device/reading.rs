@@ -6,17 +6,17 @@ use std::time::SystemTime;
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
+use crate::base::database::Database;
+use crate::base::error::DeviceError;
+use crate::base::identity::DeviceId;
+use crate::base::storage::Storage;
+use crate::base::time::Clock;
 use crate::changes::RequestedChange;
 use crate::completeness::WaitCause;
-use crate::components::Components;
-use crate::database::Database;
-use crate::error::DeviceError;
+use crate::device::components::Components;
 use crate::history::{Cursor, InboxEntry, PruneStep};
-use crate::holders::Holders;
-use crate::identity::DeviceId;
+use crate::peers::holders::Holders;
 use crate::roster::Member;
-use crate::storage::Storage;
-use crate::time::Clock;
 
 /// A snapshot of a device. Its own blobs include those of its earlier IDs.
 #[derive(Debug, Clone)]
@@ -224,7 +224,7 @@ fn validate_cursor(
 /// Sums the head of each own stream, and its two `get_seqs`.
 fn sum_streams(
     components: &Components,
-    get_seqs: impl Fn(&crate::outbox::OwnStream) -> [u64; 2],
+    get_seqs: impl Fn(&crate::delivery::outbox::OwnStream) -> [u64; 2],
 ) -> [u64; 3] {
     components
         .outbox

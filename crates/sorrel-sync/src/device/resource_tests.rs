@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::faulty_member_tests::{create_group, edit_components};
+use crate::base::identity::tests::create_identity;
+use crate::base::record::{Position, RecordHeader, compute_payload_hash};
 use crate::history::{Origin, StoredRecord};
-use crate::identity::tests::create_identity;
-use crate::record::{Position, RecordHeader, compute_payload_hash};
 use crate::test_support::TestRelay;
 
 #[test]

@@ -1,15 +1,15 @@
 //! The app's roster changes. Each needs the relay, so a call only stores it.
 
 use super::{Device, Event};
+use crate::base::error::DeviceError;
+use crate::base::identity::{DeviceId, LinkCode};
+use crate::base::limits::MAX_GROUP_DEVICES;
+use crate::base::storage::Storage;
 use crate::changes::{ChangeState, RejectedChange};
 use crate::completeness::SyncState;
-use crate::components::Components;
-use crate::error::DeviceError;
-use crate::handover_slot::Handover;
-use crate::identity::{DeviceId, LinkCode};
-use crate::limits::MAX_GROUP_DEVICES;
+use crate::device::components::Components;
 use crate::roster::{Change, ChangeId, Member};
-use crate::storage::Storage;
+use crate::transport::handover_slot::Handover;
 
 impl<S: Storage> Device<S> {
     /// Adds the device that shows `code`, which need not be online. It gets every blob that any member

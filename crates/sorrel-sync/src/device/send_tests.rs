@@ -2,9 +2,9 @@
 
 use sorrel_wire::codec;
 
-use crate::database::Table;
+use crate::base::database::Table;
+use crate::base::record::{Position, RecordHeader};
 use crate::history::{Origin, StoredRecord};
-use crate::record::{Position, RecordHeader};
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
 use crate::{BlobId, BlobState, Event, InboxContent, SendOptions, SendReceipt, unpack_blob};
 

@@ -6,18 +6,18 @@ use rand::RngExt;
 use sorrel_wire::{Cell, MailboxId, WriteKey};
 
 use super::Device;
-use crate::context::Context;
-use crate::database::{Key, Table};
-use crate::envelope::MessageKind;
-use crate::error::DeviceError;
+use crate::base::database::{Key, Table};
+use crate::base::error::DeviceError;
+use crate::base::identity::{DeviceId, Secret};
+use crate::base::record::{BlobId, RecordHeader, RecordId, compute_payload_hash};
+use crate::base::storage::Storage;
 use crate::history::{BranchId, Cursor, InboxBounds, StoredContent, StoredRecord};
-use crate::hooks::CellTrace;
-use crate::identity::{DeviceId, Secret};
 use crate::message::encode_record;
-use crate::outgoing::OutgoingMessage;
-use crate::record::{BlobId, RecordHeader, RecordId, compute_payload_hash};
+use crate::message::envelope::MessageKind;
 use crate::roster::{Epoch, Welcome};
-use crate::storage::Storage;
+use crate::transport::context::Context;
+use crate::transport::hooks::CellTrace;
+use crate::transport::outgoing::OutgoingMessage;
 
 /// The defect of a record that decrypts under its recipient's link key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Device;
-use crate::record::BlobId;
-use crate::storage::Storage;
-use crate::syncs::{SyncHandle, SyncId, SyncReport};
+use crate::base::record::BlobId;
+use crate::base::storage::Storage;
+use crate::device::syncs::{SyncHandle, SyncId, SyncReport};
 
 impl<S: Storage> Device<S> {
     /// Like [`Self::request_sync`], with a report that later requests and later traffic do not reset.

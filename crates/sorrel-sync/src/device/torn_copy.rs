@@ -4,9 +4,9 @@
 //! A commit that adds a blob also advances a head, and for another device's blob the inbox's end. If the copy
 //! has only the blob, the device would never deliver it.
 
-use crate::database::{Database, Key, Table};
+use crate::base::database::{Database, Key, Table};
+use crate::base::storage::{StorageError, StorageResult};
 use crate::history::{History, Stream};
-use crate::storage::{StorageError, StorageResult};
 
 /// Fails unless the stored inbox entries and records end where `history` says.
 pub(super) fn verify_ends(history: &History, database: &mut Database) -> StorageResult {

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::StoredRecord;
-use crate::database::{Database, Key, Table};
-use crate::identity::DeviceId;
+use crate::base::database::{Database, Key, Table};
+use crate::base::identity::DeviceId;
+use crate::base::record::{BlobId, RecordId};
+use crate::base::storage::StorageResult;
 use crate::message::LossCause;
-use crate::record::{BlobId, RecordId};
-use crate::storage::StorageResult;
 
 /// What an [`InboxEntry`](crate::InboxEntry) says.
 ///

@@ -1,10 +1,10 @@
 //! The records that were missing at one time, so that a sync need not wait for later ones.
 
 use super::History;
-use crate::database::Database;
-use crate::identity::DeviceId;
-use crate::record::Position;
-use crate::storage::StorageResult;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::record::Position;
+use crate::base::storage::StorageResult;
 
 /// The default has no missing record.
 #[derive(Clone, Default)]

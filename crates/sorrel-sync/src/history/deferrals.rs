@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::History;
 use super::content::StoredContent;
 use super::losses::{SeqSet, SkippedGap, list_applied_seqs};
-use crate::database::Database;
-use crate::identity::DeviceId;
-use crate::record::{Position, RecordId};
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::record::{Position, RecordId};
+use crate::base::storage::StorageResult;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
 
 /// The deferred blobs of one author.
 #[derive(Default, Serialize, Deserialize)]

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use super::records::StoredRecord;
 use super::stream::Stream;
-use crate::database::Database;
+use crate::base::database::Database;
+use crate::base::record::Position;
+use crate::base::storage::StorageResult;
 use crate::message::RecordRange;
-use crate::record::Position;
-use crate::storage::StorageResult;
 
 /// Most gaps, and most runs of orphans, that are listed per stream. The lowest come first.
 const MAX_GAP_COUNT: usize = 60;

@@ -1,13 +1,13 @@
-//! What the import needs to correct the history of version 1 (`import/omissions.rs`).
+//! What the import needs to correct the history of version 1 (`legacy/v1/omissions.rs`).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::losses::SkippedGap;
 use super::{BranchId, DeferralReason, History, Stream};
-use crate::database::Database;
-use crate::identity::DeviceId;
-use crate::storage::StorageResult;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 
 impl History {
     /// Counts the blobs that have ever entered the inbox, which has only loss reports of 0.2.0 or of the

@@ -11,10 +11,10 @@ use sorrel_wire::keys::derive_bytes;
 
 use super::BranchSeqs;
 use super::content::{InboxContent, StoredContent};
-use crate::database::{Database, Key, PagedScan, Table};
-use crate::identity::{ParseError, parse_hexadecimal};
-use crate::record::RecordId;
-use crate::storage::StorageError;
+use crate::base::database::{Database, Key, PagedScan, Table};
+use crate::base::identity::{ParseError, parse_hexadecimal};
+use crate::base::record::RecordId;
+use crate::base::storage::StorageError;
 
 /// Blob bytes after which one read of the inbox or of own blobs stops.
 pub(crate) const MAX_READ_BYTES: usize = 4 * 1024 * 1024;

@@ -11,12 +11,12 @@ use rangemap::RangeInclusiveSet;
 
 use super::content::StoredContent;
 use super::{DeferralReason, History, StoredRecord, Stream};
-use crate::context::Context;
-use crate::database::{Database, Table};
-use crate::identity::DeviceId;
-use crate::record::RecordId;
+use crate::base::database::{Database, Table};
+use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
+use crate::base::storage::StorageResult;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
+use crate::transport::context::Context;
 
 /// Sequence numbers of one author.
 pub(crate) type SeqSet = RangeInclusiveSet<u64>;
@@ -245,8 +245,8 @@ fn list_reported_seqs(stream: &Stream) -> SeqSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::record::Position;
     use crate::history::Branch;
-    use crate::record::Position;
 
     #[test]
     fn lists_the_applied_numbers_of_all_branches() {

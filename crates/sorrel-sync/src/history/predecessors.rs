@@ -15,11 +15,11 @@ use sorrel_wire::codec;
 use super::arrival::ArrivedRecord;
 use super::keys::Alias;
 use super::{History, StoredRecord};
-use crate::database::Database;
-use crate::identity::DeviceId;
-use crate::record::RecordId;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
+use crate::base::storage::StorageResult;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
 
 /// The index of a record in its message, and its predecessor.
 pub(crate) type Trailer = Vec<(usize, RecordId)>;
@@ -235,7 +235,7 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Position, RecordHash};
+    use crate::base::record::{Position, RecordHash};
 
     fn create_id(author_byte: u8, seq: u64) -> RecordId {
         let hash = RecordHash([author_byte; 32]);

@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::Alias;
 use super::stream::Stream;
-use crate::database::{Database, Key, PagedScan, Table};
-use crate::identity::{DeviceId, Secret};
-use crate::record::{
+use crate::base::database::{Database, Key, PagedScan, Table};
+use crate::base::identity::{DeviceId, Secret};
+use crate::base::record::{
     PayloadHash, PayloadSalt, Position, RecordHeader, RecordId, compute_payload_hash,
 };
-use crate::shares::Share;
-use crate::storage::{StorageError, StorageResult};
+use crate::base::shares::Share;
+use crate::base::storage::{StorageError, StorageResult};
 
 /// A record without its blob, which is stored apart.
 #[derive(Serialize, Deserialize)]

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use super::{BranchId, History, Stream, Watermarks};
-use crate::database::Database;
-use crate::identity::DeviceId;
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::message::BranchSummary;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
 
 /// By branch index and member: the stated record, if it is below the acknowledged one. So the entries of
 /// earlier versions, which have none, count every acknowledgment as stated.

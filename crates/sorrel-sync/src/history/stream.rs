@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::StatedSeqs;
-use crate::database::Cached;
-use crate::identity::DeviceId;
-use crate::record::Position;
+use crate::base::database::Cached;
+use crate::base::identity::DeviceId;
+use crate::base::record::Position;
 
 /// Most unresolved claims kept per device: the highest, and the lowest, because losses are reported
 /// in ascending order. Its next full status repeats those that are dropped.
@@ -393,7 +393,7 @@ impl Stream {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::RecordHash;
+    use crate::base::record::RecordHash;
 
     const PEER_ID: DeviceId = DeviceId([2; 16]);
 

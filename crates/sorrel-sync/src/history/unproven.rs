@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::losses::SeqSet;
 use super::records::scan_records;
 use super::{BranchId, History, Origin, StoredContent, StoredRecord};
-use crate::database::{Cached, Database, Table};
+use crate::base::database::{Cached, Database, Table};
+use crate::base::storage::StorageResult;
 use crate::message::{MAX_REPAIR_RANGES, RecordRange};
-use crate::storage::StorageResult;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct UnprovenRecords {

@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
-use crate::encoding::{Encoding, Tagged};
+use crate::base::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
+use crate::base::encoding::{Encoding, Tagged};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::history::History;
-use crate::identity::DeviceId;
-use crate::peer_table::PeerTable;
+use crate::peers::peer_table::PeerTable;
 use crate::roster::Roster;
-use crate::storage::StorageResult;
 
 /// The earliest version that this module converts.
 pub(crate) const MIN_READABLE_VERSION: u32 = 2;

@@ -22,10 +22,10 @@ use super::{
     HeadsState, Inventory, Lag, LostHistory, RecordRange, RecoveryTrailer, RepairAnswer,
     RepairRequest, Report, ShareBatch, ShareRequest, Status,
 };
-use crate::identity::{DeviceId, PublicIdentity};
+use crate::base::identity::{DeviceId, PublicIdentity};
+use crate::base::record::{Position, RecordId};
 use crate::message::LinkSummary;
 use crate::message::LossCause;
-use crate::record::{Position, RecordId};
 
 // Values of `lost_history_epoch` without `has_heads`.
 const UNCONFIRMED: u64 = 1 << 63;

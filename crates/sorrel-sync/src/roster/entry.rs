@@ -11,8 +11,10 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::{codec, define_opaque_bytes};
 
 use super::slot::Slot;
-use crate::identity::{AgreementKey, DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
-use crate::limits::MAX_GROUP_DEVICES;
+use crate::base::identity::{
+    AgreementKey, DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret,
+};
+use crate::base::limits::MAX_GROUP_DEVICES;
 
 /// Identifies a roster change, so that it applies once however often it is proposed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -273,7 +275,7 @@ fn derive_welcome_key(shared: &Secret, public_identity: &PublicIdentity) -> Aead
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::identity::tests::create_identity;
+    use crate::base::identity::tests::create_identity;
 
     fn list_members(identities: &[Identity]) -> Members {
         let members = identities.iter().map(|identity| {

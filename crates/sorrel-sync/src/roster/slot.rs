@@ -11,9 +11,9 @@ use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
 use sorrel_wire::{ReadKey, WriteKey, codec};
 
 use super::{GroupId, SealedWelcome, Transition, Welcome};
-use crate::identity::{DeviceId, Identity, PublicIdentity, Secret};
-use crate::request::Requests;
-use crate::session::Address;
+use crate::base::identity::{DeviceId, Identity, PublicIdentity, Secret};
+use crate::transport::request::Requests;
+use crate::transport::session::Address;
 
 /// The first byte of every value's plaintext.
 const FORMAT_VERSION: u8 = 1;

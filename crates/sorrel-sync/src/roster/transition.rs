@@ -9,10 +9,10 @@ use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{WriteKey, codec};
 
 use super::{Entry, Epoch, Roster, Slot};
-use crate::database::{Database, Singleton};
-use crate::request::Requests;
-use crate::session::Address;
-use crate::storage::StorageResult;
+use crate::base::database::{Database, Singleton};
+use crate::base::storage::StorageResult;
+use crate::transport::request::Requests;
+use crate::transport::session::Address;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Transition {

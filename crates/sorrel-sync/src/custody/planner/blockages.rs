@@ -3,11 +3,11 @@
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Planner;
-use crate::evictions::PrefixRelease;
-use crate::identity::DeviceId;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::delivery::evictions::PrefixRelease;
+use crate::delivery::outbox::OwnStream;
 use crate::message::RecordRange;
-use crate::outbox::OwnStream;
-use crate::storage::StorageResult;
 
 impl Planner<'_> {
     /// Releases the confirmed cells of the copy that the mailbox of `owner_id` has refused, to make room

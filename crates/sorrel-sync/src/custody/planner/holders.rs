@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use super::{LaggingPeer, Planner, PlannerInputs};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::timers::Timer;
 use crate::custody::Takeover;
 use crate::history::{Branch, BranchId};
-use crate::holders::{Seqs, find_run_end};
-use crate::identity::DeviceId;
-use crate::storage::StorageResult;
-use crate::timers::Timer;
+use crate::peers::holders::{Seqs, find_run_end};
 
 impl Planner<'_> {
     /// Returns whether the author of the branch `id` may have released copies that it will never announce.

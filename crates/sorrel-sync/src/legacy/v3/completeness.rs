@@ -8,16 +8,16 @@ use sorrel_wire::loss::LossGeneration;
 
 use super::repair::StoredRepair;
 use super::{insert_converted, load_singleton};
+use crate::base::database::{Database, Key, Singleton};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
 use crate::completeness::{
     CopyState, EarlyReplay, EpochTrust, Evidence, Heads, RecoveryState, RestoreState,
     StoredCompleteness,
 };
-use crate::database::{Database, Key, Singleton};
 use crate::history::StoredHistory;
-use crate::identity::DeviceId;
 use crate::message::LossCause;
 use crate::message::LostHistory;
-use crate::storage::StorageResult;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RelayLosses {
@@ -133,8 +133,8 @@ impl Restores {
 mod tests {
     use super::*;
     use crate::MemoryStorage;
+    use crate::base::database::Direction;
     use crate::completeness::{Completeness, WaitCause};
-    use crate::database::Direction;
 
     fn create_database(has_heads: bool) -> Database<MemoryStorage> {
         let (mut database, mut history) = (

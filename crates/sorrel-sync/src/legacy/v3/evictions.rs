@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 
 use super::{insert_converted, load_singleton};
-use crate::database::{Database, Key, Singleton};
-use crate::evictions::{PrefixRelease, Redeposit, StoredEvictions};
+use crate::base::database::{Database, Key, Singleton};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::delivery::evictions::{PrefixRelease, Redeposit, StoredEvictions};
+use crate::delivery::transfers::Answer;
 use crate::history::BranchId;
-use crate::identity::DeviceId;
-use crate::storage::StorageResult;
-use crate::transfers::Answer;
 
 /// By mailbox owner and branch.
 pub(crate) type ByMailbox<T> = BTreeMap<(DeviceId, BranchId), T>;

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::completeness::StoredRecovery;
 use super::repair::StoredRepair;
 use super::{insert_converted, load_singleton};
-use crate::database::{Database, Key, Singleton, Table};
-use crate::holders::{self, LossSummary};
-use crate::identity::DeviceId;
-use crate::peer_table::{PeerHeads, PeerHoldings, PeerRecord, PeerReport, ReportedSeqs};
-use crate::storage::StorageResult;
-use crate::time::Instant;
+use crate::base::database::{Database, Key, Singleton, Table};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::time::Instant;
+use crate::peers::holders::{self, LossSummary};
+use crate::peers::peer_table::{PeerHeads, PeerHoldings, PeerRecord, PeerReport, ReportedSeqs};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PeerLiveness {

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{insert_converted, load_singleton};
-use crate::database::{Database, Singleton};
-use crate::reader::{Checkpoint, ReadProgress, StoredCheckpoint};
-use crate::storage::StorageResult;
+use crate::base::database::{Database, Singleton};
+use crate::base::storage::StorageResult;
+use crate::mailbox::reader::{Checkpoint, ReadProgress, StoredCheckpoint};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredReader {

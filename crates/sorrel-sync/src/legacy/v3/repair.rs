@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{insert_converted, load_singleton};
-use crate::database::{Database, Singleton};
-use crate::identity::DeviceId;
+use crate::base::database::{Database, Singleton};
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::delivery::repair;
 use crate::message::{LackedRecord, RepairRequest};
-use crate::repair;
-use crate::storage::StorageResult;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredRepair {

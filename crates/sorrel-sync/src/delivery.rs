@@ -1,0 +1,7 @@
+//! Gets each record to each member: from the outbox, through repair, or as a redeposit.
+
+pub(crate) mod evictions;
+pub(crate) mod outbox;
+pub(crate) mod reassembly;
+pub(crate) mod repair;
+pub(crate) mod transfers;

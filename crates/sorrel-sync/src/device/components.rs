@@ -1,0 +1,626 @@
+//! The components of a device, and the order in which a commit runs them.
+//!
+//! Each component owns its stored and its volatile state, and gets what it needs of the others as
+//! arguments. A rollback replaces them all, so no process state outlives the transaction it came from.
+
+mod backlog;
+mod blockages;
+mod epochs;
+mod heads;
+mod holdings;
+mod probes;
+mod receive;
+mod recovery;
+mod restores;
+mod statuses;
+mod sync_state;
+mod unassembled;
+mod upgrade;
+mod wake_ups;
+
+use std::sync::Arc;
+
+use sorrel_wire::relay_key::StoredRelayKey;
+
+use crate::base::database::{Cached, Direction, Singleton};
+use crate::base::error::Rejection;
+use crate::base::identities::Identities;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::base::timers::Timer;
+use crate::base::timing::URGENT_PLAN_DELAY;
+use crate::changes::{ChangeAction, Changes, CustodyFacts};
+use crate::completeness::Completeness;
+use crate::custody::{
+    Custody, PlannerInputs, ReleaseInputs, Releases, ResidueChecks, ShareExchange,
+};
+use crate::delivery::evictions::EvictionLedger;
+use crate::delivery::outbox::{Outbox, OutboxInputs};
+use crate::delivery::reassembly::Reassembly;
+use crate::delivery::repair::{Repair, RepairInputs};
+use crate::delivery::transfers::{TransferInputs, Transfers};
+use crate::history::History;
+use crate::legacy::v1::Import;
+use crate::legacy::v3;
+use crate::mailbox::links::Links;
+use crate::mailbox::reader::Reader;
+use crate::peers::exchange::{Exchange, flush_status};
+use crate::peers::holders::{HandoverPolls, Holders, Holdings};
+use crate::peers::peer_table::PeerTable;
+use crate::peers::probes::Probes;
+use crate::peers::wake_ups::{Registration, WakeUps};
+use crate::roster::Roster;
+use crate::roster::group::Group;
+use crate::roster::membership::Membership;
+use crate::roster::replay::Replay;
+use crate::transport::context::Context;
+use crate::transport::wallet::Wallet;
+
+#[derive(Default)]
+pub(crate) struct Components {
+    pub identities: Identities,
+    pub import: Import,
+    pub roster: Roster,
+    pub membership: Membership,
+    pub changes: Changes,
+    pub replay: Replay,
+    pub completeness: Completeness,
+    pub reader: Reader,
+    pub links: Links,
+    pub reassembly: Reassembly,
+    pub history: History,
+    pub holdings: Holdings,
+    pub handover: HandoverPolls,
+    pub outbox: Outbox,
+    pub exchange: Exchange,
+    pub peers: PeerTable,
+    pub probes: Probes,
+    pub repair: Repair,
+    pub transfers: Transfers,
+    pub evictions: EvictionLedger,
+    pub custody: Custody,
+    pub shares: ShareExchange,
+    pub releases: Releases,
+    pub residue_checks: ResidueChecks,
+    pub wallet: Wallet,
+    pub registration: Registration,
+    pub wake_ups: WakeUps,
+    /// The new and the previous ID of each restore of which no app has learned.
+    pub unreported_restores: Cached<Vec<(DeviceId, DeviceId)>>,
+    /// The newest relay key that a gateway has sent.
+    relay_key: Cached<Option<StoredRelayKey>>,
+    /// The epoch and the own ID for which the components have their peers.
+    entered_epoch: Cached<Option<(u64, DeviceId)>>,
+    /// `None` unless the current identity is a member.
+    group: Option<Arc<Group>>,
+    /// The last commit was [`CommitPhase::Drained`]. [`Self::repeat_drain_steps`] clears it.
+    was_drained: bool,
+}
+
+/// What a commit may do once it has applied its inputs. Each phase of a member allows more than the one before.
+enum CommitPhase {
+    /// Nothing: the device is no member, its epoch is not usable yet, or its tokens are not checked.
+    Unchecked,
+    /// The device is removed, and only checks its own entry and ends its wake-ups.
+    Departed,
+    /// The markers cannot be read. A detected copy would upload the same records, so only those are uploaded.
+    AwaitingMarkers(Arc<Group>),
+    /// Cells are still arriving. Blobs become `sent`, and a forced removal may be claimed.
+    Draining(Arc<Group>),
+    /// The mailboxes are read, but a message is too large for this process. It serves what it has.
+    Unassembled(Arc<Group>),
+    /// All that was in the mailboxes is in the history, so the device can say what it has and what it lacks.
+    Drained(Arc<Group>),
+}
+
+/// What the app has asked for since the last successful commit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AppRequests {
+    pub should_sync: bool,
+    pub should_flush: bool,
+    /// The drain of this or an earlier `should_sync` has not ended.
+    pub is_sync_running: bool,
+}
+
+impl Components {
+    pub fn load(context: &mut Context) -> StorageResult<Self> {
+        let mut components = Self::default();
+        components.reload(context)?;
+        components.changes.record_inherited();
+        components.handover.calls.record_inherited();
+        // The process that was uploading a status or a copy has probably ended.
+        for peer_id in components.peers.iterate_peer_ids() {
+            context.timers.expire_if_set(Timer::StatusUpload(peer_id));
+            context.timers.expire_if_set(Timer::UploadLease(peer_id));
+        }
+        Ok(components)
+    }
+
+    /// Adopts what another process has committed.
+    pub fn reload(&mut self, context: &mut Context) -> StorageResult {
+        self.identities.reload(&mut context.database)?;
+        let outdated_version = v3::convert_entries(&mut context.database)?;
+        self.transfer_state(context, Direction::Load)?;
+        if outdated_version == Some(3) {
+            let (history, database) = (&mut self.history, &mut context.database);
+            v3::correct_holdings(&mut self.peers, history, &self.roster, database)?;
+        }
+        // It may have read heads that reveal gaps, which this process must then report too.
+        if !self.repair.is_reported() && self.history.count_missing_records() > 0 {
+            self.repeat_drain_steps();
+        }
+        let delay = context.timing.get_plan_delay() * u32::from(self.group.is_some());
+        context.timers.start(Timer::CustodyPlan, delay);
+        self.update_group(context)
+    }
+
+    pub fn save(&mut self, context: &mut Context) -> StorageResult {
+        self.transfer_state(context, Direction::Save)
+    }
+
+    pub fn get_group(&self) -> Option<&Group> {
+        self.group.as_deref()
+    }
+
+    /// Runs the protocol on the inputs and the expired timers.
+    pub fn run(&mut self, requests: AppRequests, context: &mut Context) -> StorageResult {
+        context
+            .session
+            .begin_commit(&mut context.timers, &mut context.rng);
+        self.store_relay_key(context);
+        if let Some(call_id) = context.handover.get_failed_id() {
+            self.handover.calls.remove_call(call_id);
+        }
+        self.check_instance_id(context);
+        if self.wallet.apply_answer(context.is_refilling, context) {
+            for peer_id in self.peers.iterate_peer_ids() {
+                self.outbox.retry_refused(peer_id);
+                self.transfers.retry_refused(peer_id);
+            }
+        }
+        if requests.should_sync {
+            self.membership.request_sync(&self.roster, &self.identities);
+            self.reader.request_sync();
+            context.status_pass.handle_sync_request();
+            // A subscription has no timeout of its own.
+            context.session.send_ping();
+        }
+        (self.import).resolve_omissions(&self.identities, &mut self.history, context)?;
+        if self.import.is_running() {
+            self.drive_import(context)?;
+        }
+        if !self.import.is_running() {
+            self.receive(context)?;
+            self.finish_restore(context)?;
+            self.follow_log(context)?;
+        }
+        if requests.should_flush {
+            context.timers.expire_if_set(Timer::RelayAck);
+            context.timers.expire_if_set(Timer::UploadToken);
+            for peer_id in self.peers.iterate_peer_ids() {
+                flush_status(peer_id, &mut context.timers);
+            }
+        }
+        self.schedule_first_epoch_replay();
+        if context.status_pass.is_running() {
+            let is_uploading = self.is_writable(context) && self.outbox.is_busy();
+            self.reader.finish_status_pass(is_uploading, context);
+        }
+        self.reader.drive(&self.roster, &self.identities, context)?;
+        let phase = self.find_commit_phase(context);
+        let is_drained = matches!(phase, CommitPhase::Drained(_));
+        let is_new_drain = !std::mem::replace(&mut self.was_drained, is_drained);
+        match phase {
+            CommitPhase::Unchecked => {}
+            CommitPhase::Departed => {
+                self.end_wake_ups(context)?;
+                self.repeat_departure(requests.should_sync, context)?;
+            }
+            CommitPhase::AwaitingMarkers(group) => {
+                self.outbox.apply_replies(&self.history, context);
+                self.send_copies(&group, context)?;
+            }
+            CommitPhase::Draining(group) => {
+                self.begin_writes(&group, context)?;
+                // The target could otherwise postpone the seal by filling the mailbox.
+                if self.changes.is_forced_removal_next()
+                    && self.reader.is_freshly_checked()
+                    && self.knows_heads()
+                {
+                    self.drive_changes(&group, context)?;
+                }
+                self.end_writes(&group, is_drained, context)?;
+            }
+            CommitPhase::Unassembled(group) => {
+                self.begin_writes(&group, context)?;
+                self.run_unassembled(&group, context)?;
+                self.end_writes(&group, is_drained, context)?;
+            }
+            CommitPhase::Drained(group) => {
+                self.history.adopt_directory_salts();
+                self.begin_writes(&group, context)?;
+                self.run_drained(&group, is_new_drain, context)?;
+                self.end_writes(&group, is_drained, context)?;
+            }
+        }
+        self.wallet.redeem_token(context);
+        // The components that wait for a drain take their replies after it.
+        let should_keep_replies = requests.is_sync_running && !is_drained;
+        (context.session).end_commit(should_keep_replies, &mut context.timers);
+        Ok(())
+    }
+
+    pub fn build_holders(&self) -> Holders<'_> {
+        let own_id = self.identities.get_current_id();
+        Holders::new(own_id, &self.roster, &self.peers, &self.changes)
+    }
+
+    /// Returns whether uploads wait for a process with a higher memory limit. Full statuses do
+    /// while a received message is unassembled.
+    pub fn has_deferred_uploads(&self) -> bool {
+        self.outbox.has_deferred()
+            || self.import.count_oversized_blobs() > 0
+            || self.transfers.has_deferred()
+            || self.reassembly.count_unassembled() > 0
+    }
+
+    fn transfer_state(&mut self, context: &mut Context, direction: Direction) -> StorageResult {
+        let database = &mut context.database;
+        self.import.transfer_state(database, direction)?;
+        self.roster.transfer_state(database, direction)?;
+        self.changes.transfer_state(database, direction)?;
+        self.replay.transfer_state(database, direction)?;
+        self.completeness.transfer_state(database, direction)?;
+        self.reader.transfer_state(database, direction)?;
+        self.links.transfer_state(database, direction)?;
+        self.reassembly.transfer_state(database, direction)?;
+        self.history.transfer_state(database, direction)?;
+        self.holdings.transfer_state(database, direction)?;
+        self.handover.calls.transfer_state(database, direction)?;
+        self.outbox.transfer_state(database, direction)?;
+        self.exchange.transfer_state(database, direction)?;
+        self.peers.transfer_state(database, direction)?;
+        self.repair.transfer_state(database, direction)?;
+        self.transfers.transfer_state(database, direction)?;
+        self.evictions.transfer_state(database, direction)?;
+        self.custody.transfer_state(database, direction)?;
+        self.shares.transfer_state(database, direction)?;
+        self.releases.transfer_state(database, direction)?;
+        self.wallet.transfer_state(database, direction)?;
+        self.registration.transfer_state(database, direction)?;
+        self.wake_ups.transfer_state(database, direction)?;
+        self.unreported_restores.transfer_state(
+            database,
+            Singleton::UnreportedRestores,
+            direction,
+        )?;
+        self.relay_key
+            .transfer_state(database, Singleton::RelayKey, direction)?;
+        self.entered_epoch
+            .transfer_state(database, Singleton::EnteredEpoch, direction)?;
+        (context.session.slow_link).transfer_state(database, Singleton::SlowLink, direction)?;
+        context.timers.transfer_state(database, direction)
+    }
+
+    /// Keeps the newest relay key across restarts, so that no gateway can return to a retired one.
+    fn store_relay_key(&mut self, context: &mut Context) {
+        if !context.session.is_established() {
+            return;
+        }
+        let channels = &mut context.session.channels;
+        if let Some(stored_key) = *self.relay_key {
+            // A stored key that does not verify is from an earlier relay URL.
+            channels.adopt_relay_key(stored_key.into()).ok();
+        }
+        if channels.get_relay_key() != *self.relay_key {
+            *self.relay_key = channels.get_relay_key();
+        }
+    }
+
+    fn find_commit_phase(&self, context: &Context) -> CommitPhase {
+        match self.group.clone() {
+            Some(group) if self.is_drained(context) => CommitPhase::Drained(group),
+            Some(group) if self.has_read_mailboxes(context) => CommitPhase::Unassembled(group),
+            Some(group) if self.is_writable(context) => CommitPhase::Draining(group),
+            Some(group)
+                if self.reader.lacks_only_markers()
+                    && self.can_use_epoch(context)
+                    && !self.changes.has_imported() =>
+            {
+                CommitPhase::AwaitingMarkers(group)
+            }
+            _ if self.roster.has_removed(&self.identities) && self.roster.is_finished() => {
+                CommitPhase::Departed
+            }
+            _ => CommitPhase::Unchecked,
+        }
+    }
+
+    /// Makes the next drained commit count as a new drain, which reports and requests the gaps at once.
+    fn repeat_drain_steps(&mut self) {
+        self.was_drained = false;
+    }
+
+    fn begin_writes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        self.check_own_entry(group, context)?;
+        self.apply_replies(group, context);
+        self.announce_push_state(group, context);
+        Ok(())
+    }
+
+    fn end_writes(
+        &mut self,
+        group: &Group,
+        is_drained: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        if !self.changes.has_imported() {
+            self.send_copies(group, context)?;
+        }
+        self.reader.send_token(group, context)?;
+        self.drive_wake_ups(group, is_drained, context)?;
+        if self.must_replace_secret() {
+            self.follow_log(context)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the epoch is usable, and its mailbox has shown no foreign token.
+    fn is_writable(&self, context: &Context) -> bool {
+        self.reader.is_checked() && self.can_use_epoch(context)
+    }
+
+    fn has_read_mailboxes(&self, context: &Context) -> bool {
+        self.is_writable(context)
+            && self.reader.is_drained()
+            && !self.reassembly.has_spooled_fragments()
+    }
+
+    /// Returns whether all that was in the mailboxes is in the history, so that this device can say
+    /// what it has and what it lacks.
+    fn is_drained(&self, context: &Context) -> bool {
+        self.has_read_mailboxes(context) && self.reassembly.count_unassembled() == 0
+    }
+
+    fn apply_replies(&mut self, group: &Group, context: &mut Context) {
+        self.outbox.apply_replies(&self.history, context);
+        self.advance_blob_states(group);
+        self.transfers.apply_replies(&mut self.evictions, context);
+        self.releases
+            .push_statuses(self.exchange.poll_uploads(context));
+        if context.session.has_new_pressure() {
+            // A short sync may end with this commit, and the plan stores its releases.
+            let delay = URGENT_PLAN_DELAY * u32::from(!context.session.has_urgent_pressure());
+            context.timers.start(Timer::CustodyPlan, delay);
+        }
+    }
+
+    fn advance_blob_states(&mut self, group: &Group) {
+        if !self.changes.has_imported()
+            && self
+                .completeness
+                .is_epoch_proven(group.own_id, &self.roster)
+        {
+            self.outbox
+                .advance_states(group, &self.history, &mut self.reader);
+        }
+    }
+
+    /// Each step that makes a status due comes before the one that sends it.
+    fn run_drained(
+        &mut self,
+        group: &Group,
+        mut is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.links.erase_keys(group, context);
+        if is_new_drain {
+            (self.completeness).handle_drain(&mut self.history, &mut context.database)?;
+            self.request_fork_check(group);
+        }
+        self.drive_replay(group, context)?;
+        let has_inventory = |id| {
+            self.peers.get_inventory_epoch(id) == Some(group.epoch) || self.repair.is_abandoned(id)
+        };
+        let has_all_inventories = group.iterate_peer_ids().all(has_inventory);
+        // The gaps that the last inventory has revealed are reported at once.
+        is_new_drain |= self.advance_recovery(group, has_all_inventories, context)?;
+        if has_all_inventories {
+            self.history
+                .discard_unverifiable_orphans(group.own_id, &self.roster, context)?;
+        }
+        is_new_drain |= self.report_unavailable_heads(group, context)?;
+        let inputs = RepairInputs {
+            group,
+            holders: &Holders::new(group.own_id, &self.roster, &self.peers, &self.changes),
+            roster: &self.roster,
+            peers: &self.peers,
+            completeness: &self.completeness,
+            history: &mut self.history,
+            exchange: &mut self.exchange,
+            is_initial_sync: self.holdings.is_initial_sync(group.own_id)
+                && !self.completeness.awaits_original(),
+        };
+        self.repair.drive(inputs, is_new_drain, context)?;
+        self.clean_up_fragments(group, is_new_drain, context)?;
+        let changed_authors = self.acknowledge_changes(context)?;
+        self.exchange_holdings(group, context);
+        // Records may have arrived in commits that did not get here.
+        let changed_authors = (!is_new_drain).then_some(&changed_authors);
+        self.transfers.plan_answers(
+            changed_authors,
+            true,
+            (&self.history, &self.outbox),
+            context,
+        )?;
+        self.plan_releases(group, context)?;
+        self.drive_upgrade(group, is_new_drain, context)?;
+        self.probe_peers(group, context)?;
+        self.drive_replay(group, context)?;
+        self.send_statuses(group, context)?;
+        let inputs = ReleaseInputs {
+            holders: &Holders::new(group.own_id, &self.roster, &self.peers, &self.changes),
+            identities: &self.identities,
+            roster: &self.roster,
+            group,
+            exchange: &self.exchange,
+            history: &mut self.history,
+            evictions: &mut self.evictions,
+        };
+        self.releases.drive(inputs, context)?;
+        self.send_transfers(group, context)?;
+        // An answer without records is complete at once.
+        self.send_statuses(group, context)?;
+        self.drive_changes(group, context)?;
+        self.unblock_mailboxes(group, context)?;
+        self.claim_handover_barrier(group, context)
+    }
+
+    fn send_transfers(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let identity = self.identities.get_current();
+        let inputs = TransferInputs {
+            identities: &self.identities,
+            roster: &self.roster,
+            group,
+            history: &self.history,
+            outbox: &self.outbox,
+            has_pending_release: &|owner_id| self.releases.has_copies(owner_id),
+            peers: &self.peers,
+            is_drained: self.is_drained(context),
+            build_holders: &|| Holders::new(group.own_id, &self.roster, &self.peers, &self.changes),
+            create_sealer: &mut |peer_id| {
+                self.links
+                    .create_data_sealer(identity, peer_id, &self.roster)
+            },
+        };
+        if !self.changes.has_imported() {
+            self.transfers
+                .send_records(inputs, &mut self.evictions, context)?;
+        }
+        Ok(())
+    }
+
+    fn plan_releases(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let is_plan_due = context.timers.take_expired(Timer::CustodyPlan);
+        let mut inputs = PlannerInputs {
+            holders: &Holders::new(group.own_id, &self.roster, &self.peers, &self.changes),
+            identities: &self.identities,
+            roster: &self.roster,
+            group,
+            history: &self.history,
+            outbox: &self.outbox,
+            peers: &self.peers,
+            exchange: &mut self.exchange,
+            shares: &mut self.shares,
+            releases: &mut self.releases,
+            evictions: &mut self.evictions,
+            transfers: &mut self.transfers,
+        };
+        self.residue_checks.drive(&mut inputs, context)?;
+        if is_plan_due {
+            self.custody.plan_releases(inputs, context)?;
+        }
+        Ok(())
+    }
+
+    fn send_copies(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        self.outbox.update_evictions(|peer_id| {
+            self.was_drained
+                && (self.releases.has_copies(peer_id) || self.releases.has_answer(peer_id))
+                && !self.exchange.has_refusal()
+        });
+        let identity = self.identities.get_current();
+        let inputs = OutboxInputs {
+            identity,
+            group,
+            history: &self.history,
+            build_report: &|peer_id| {
+                statuses::build_acknowledgment(
+                    peer_id,
+                    group,
+                    &self.roster,
+                    &self.history,
+                    &self.exchange,
+                )
+            },
+            create_sealer: &mut |peer_id| {
+                self.links
+                    .create_data_sealer(identity, peer_id, &self.roster)
+            },
+        };
+        self.outbox.send_copies(inputs, &mut self.reader, context)?;
+        self.update_probe_timers(group, context);
+        Ok(())
+    }
+
+    fn can_claim_slot(&self, context: &Context) -> bool {
+        // Once a group has a second member, its founder must be able to notice the loss of its mailbox.
+        !self.reader.checkpoint.awaits_first_token()
+            && !self.replay.is_recovering()
+            && self
+                .membership
+                .is_settled(&self.roster, &self.identities, context)
+    }
+
+    fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        // The change may give this device the heads before its first probe.
+        if self.changes.has_queued() {
+            self.start_early_replay();
+            self.drive_replay(group, context)?;
+        }
+        if self.changes.has_queued() && self.can_claim_slot(context) {
+            let missing_count = self.history.count_awaited_blobs();
+            let completeness = if self.knows_heads() && missing_count == 0 {
+                Some(Ok(()))
+            } else if !self.knows_heads()
+                || self.repair.has_timed_out()
+                || self.history.count_owed_deferred() > 0
+            {
+                let silent_members = self.list_silent_members(&mut context.database)?;
+                Some(Err(Rejection::MissingBlobs {
+                    missing_count,
+                    silent_members,
+                }))
+            } else {
+                None
+            };
+            let facts = CustodyFacts {
+                completeness,
+                exclusive_count: self.count_departing_blobs(group, &mut context.database)?,
+            };
+            match self.changes.drive(
+                group.own_id,
+                &facts,
+                &self.roster,
+                &mut self.reader,
+                context,
+            ) {
+                ChangeAction::Wait => {}
+                ChangeAction::Drain => {
+                    self.reader.restart_sync();
+                    self.reader.drive(&self.roster, &self.identities, context)?;
+                    self.repeat_drain_steps();
+                }
+                ChangeAction::Claim(id, change) => {
+                    self.membership.propose(
+                        (id, change),
+                        &self.roster,
+                        &self.identities,
+                        context,
+                    )?;
+                    self.follow_log(context)?;
+                }
+            }
+        }
+        if self.exchange.has_announced_epoch() {
+            self.changes.commit_logged();
+        }
+        Ok(())
+    }
+
+    pub fn schedule_plan(context: &mut Context) {
+        context
+            .timers
+            .start(Timer::CustodyPlan, context.timing.get_plan_delay());
+    }
+}

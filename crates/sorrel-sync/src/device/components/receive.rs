@@ -1,0 +1,303 @@
+//! The path of an incoming cell: decryption, reassembly, and the order in which messages apply.
+
+use std::collections::BTreeSet;
+
+use sorrel_wire::{Cell, codec};
+
+use super::Components;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::delivery::reassembly::{CleanupInputs, FragmentGroups, insert_fragment};
+use crate::history::parse_records;
+use crate::mailbox::reader::{Delivery, Source};
+use crate::message::envelope::{Fragment, MessageKind};
+use crate::message::{Report, Status};
+use crate::peers::exchange::schedule_acknowledgment;
+use crate::roster::Epoch;
+use crate::roster::group::Group;
+use crate::transport::context::Context;
+
+/// Bytes of complete messages above which their records are stored before the next is joined. The
+/// last cells of a backlog complete all its large blobs at once.
+const MAX_HELD_MESSAGE_BYTES: usize = 1024 * 1024;
+
+/// What the cells of one commit have brought.
+#[derive(Default)]
+struct Arrivals {
+    fragments: FragmentGroups,
+    reports: Vec<(DeviceId, Report)>,
+    /// Who has sent which kinds of cells.
+    activity: BTreeSet<(DeviceId, MessageKind)>,
+}
+
+impl Components {
+    pub(super) fn receive(&mut self, context: &mut Context) -> StorageResult {
+        let peer_ids = self.peers.iterate_peer_ids();
+        (self.reassembly).record_requests(peer_ids.filter(|&id| self.repair.awaits_answer(id)));
+        let (mut arrivals, mut source) = (Arrivals::default(), None);
+        match self.reader.receive(&self.identities, context)? {
+            Some((_, Delivery::ForeignToken)) => return self.continue_as_copy(context),
+            Some((mailbox, Delivery::Cells(cells))) => {
+                self.check_relay_loss(mailbox, context);
+                self.open_cells(&cells, mailbox, &mut arrivals, context)?;
+                source = Some(mailbox);
+            }
+            None => {}
+        }
+        let backlog_cell_count = self.reader.count_backlog_cells();
+        match context.status_pass.is_running() {
+            true => (arrivals.fragments).retain(|id, _| id.kind == MessageKind::Status),
+            false => (self.reassembly).exchange_fragments(
+                &mut arrivals.fragments,
+                backlog_cell_count,
+                context,
+            )?,
+        }
+        let recipient = source.map_or(self.identities.get_current_id(), |source| source.owner_id);
+        let orphan_count = self.history.count_orphans();
+        let mut statuses = self.store_messages(arrivals.fragments, recipient, context)?;
+        if let Some(source) = source {
+            let has_new_orphans = self.history.count_orphans() > orphan_count;
+            for (sender, kind) in arrivals.activity {
+                let (repair, history) = (&self.repair, &mut self.history);
+                repair.count_data_step((sender, kind), has_new_orphans, history, context)?;
+                self.record_activity(sender, kind, source, context);
+            }
+            // Reports follow the records, which they may name.
+            for (sender, report) in arrivals.reports {
+                self.apply_report(sender, &report, source, context)?;
+            }
+            statuses.sort_by_key(|(_, status)| status.counter);
+            for (sender, status) in statuses {
+                self.apply_status(sender, status, source, context)?;
+                self.count_handover_step(sender, context);
+            }
+        }
+        if !self.is_drained(context) {
+            self.acknowledge_changes(context)?;
+        }
+        Ok(())
+    }
+
+    /// Schedules the acknowledgment of each stream that has gained records, for its author and that
+    /// one's copies. Returns those authors.
+    pub(super) fn acknowledge_changes(
+        &mut self,
+        context: &mut Context,
+    ) -> StorageResult<BTreeSet<DeviceId>> {
+        let authors = self.history.take_changed_authors();
+        if !authors.is_empty() {
+            let holder_ids =
+                BTreeSet::from_iter(authors.iter().map(|&id| self.roster.get_holder_id(id)));
+            let peer_ids = self.peers.iterate_peer_ids();
+            for peer_id in
+                peer_ids.filter(|&id| holder_ids.contains(&self.roster.get_holder_id(id)))
+            {
+                schedule_acknowledgment(peer_id, context);
+            }
+            self.peers
+                .locate_branches(&authors, &self.history, &mut context.database)?;
+            self.repair.record_new_gaps(context);
+            Self::schedule_plan(context);
+        }
+        Ok(authors)
+    }
+
+    /// Deletes superseded fragments, and asks about those of unknown messages. All mailboxes are drained.
+    pub(super) fn clean_up_fragments(
+        &mut self,
+        group: &Group,
+        is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.report_unnamed_records(group, context)?;
+        let inputs = CleanupInputs {
+            group,
+            roster: &self.roster,
+            exchange: &self.exchange,
+            repair: &self.repair,
+            knows_heads: self.knows_heads(),
+            history: &mut self.history,
+            is_new_drain,
+        };
+        self.reassembly
+            .delete_superseded(inputs, &mut context.database)?;
+        if self.completeness.has_heads() {
+            let has_heads = |peer_id| {
+                // With partial heads, an ordinary full status says the same as a request.
+                self.completeness.has_partial_heads()
+                    || self.peers.get_inventory_epoch(peer_id) == Some(group.epoch)
+                        && !self.peers.is_without_heads(peer_id)
+            };
+            // A recovery or a confirmation may last for months, and its end is announced.
+            let can_provide_heads =
+                !self.completeness.is_recovering() && !self.completeness.has_unconfirmed_heads();
+            let may_answer_with_heads = |peer_id| {
+                self.peers.get_inventory_epoch(peer_id) != Some(group.epoch)
+                    || can_provide_heads && !self.peers.is_recovering(peer_id)
+            };
+            let requests = &mut self.reassembly.head_requests;
+            requests.send_requests(
+                group,
+                has_heads,
+                may_answer_with_heads,
+                &mut self.exchange,
+                &mut context.timers,
+            );
+        }
+        Ok(())
+    }
+
+    /// Ends the request for the heads of `sender`, if `report` is from the status that answers it.
+    pub(super) fn apply_head_answer(
+        &mut self,
+        sender: DeviceId,
+        report: &Report,
+        context: &mut Context,
+    ) {
+        let requests = &mut self.reassembly.head_requests;
+        let had_gap = requests.has_gap(sender);
+        if requests.apply_status(sender, report.epoch, report.seen_counter) {
+            self.exchange
+                .schedule_full_status(sender, &mut context.timers);
+            // The missing records that take the place of that gap are reported at once.
+            self.was_drained &= !had_gap;
+        }
+    }
+
+    /// Returns whether what `sender` has written to `source` is part of their current exchange.
+    pub(super) fn is_peer(&self, sender: DeviceId, source: Source) -> bool {
+        self.get_group().is_some_and(|group| {
+            group.own_id == source.owner_id && group.peers.contains_key(&sender)
+        })
+    }
+
+    fn open_cells(
+        &mut self,
+        cells: &[Cell],
+        source: Source,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) -> StorageResult {
+        if cells.is_empty() {
+            return Ok(());
+        }
+        let mailbox_id = match self.get_group() {
+            Some(group) if (group.epoch, group.own_id) == (source.epoch, source.owner_id) => {
+                group.own_address.mailbox_id
+            }
+            _ => {
+                let epoch = Epoch::load(source.epoch, &mut context.database)?;
+                let address = self.roster.derive_address(&epoch, source.owner_id);
+                address.mailbox_id
+            }
+        };
+        let owner = self
+            .identities
+            .find_newest(|id| id == source.owner_id)
+            .expect("the mailbox is an own one");
+        for cell in cells {
+            // A damaged cell leaves a gap, which its sender's probe leads to repair.
+            let Some((sender, plaintext)) =
+                self.links
+                    .open_cell(cell, owner, (source.epoch, &mailbox_id), &self.roster)
+            else {
+                context.counters.invalid_cells += 1;
+                continue;
+            };
+            #[cfg(feature = "simulation")]
+            let plaintext = context.hooks.edit_plaintext(plaintext);
+            let Some(fragment) = Fragment::parse_any(plaintext) else {
+                context.counters.invalid_records += 1;
+                continue;
+            };
+            let kind = fragment.header.kind;
+            context.counters.control_cells_received += u64::from(kind == MessageKind::Status);
+            context.counters.data_cells_received += u64::from(kind != MessageKind::Status);
+            arrivals.activity.insert((sender, kind));
+            if !fragment.report.is_empty() {
+                match codec::decode(&fragment.report) {
+                    Ok(report) => arrivals.reports.push((sender, report)),
+                    Err(_) => context.counters.invalid_records += 1,
+                }
+            }
+            insert_fragment(&mut arrivals.fragments, sender, fragment);
+        }
+        Ok(())
+    }
+
+    /// Stores the records of the messages that `groups` complete, and returns their statuses.
+    fn store_messages(
+        &mut self,
+        groups: FragmentGroups,
+        recipient: DeviceId,
+        context: &mut Context,
+    ) -> StorageResult<Vec<(DeviceId, Status)>> {
+        let (mut statuses, mut records, mut held_bytes) = (Vec::new(), Vec::new(), 0);
+        for (id, fragments) in groups {
+            if held_bytes > MAX_HELD_MESSAGE_BYTES {
+                self.history
+                    .store_records(std::mem::take(&mut records), &self.roster, context)?;
+                held_bytes = 0;
+            }
+            // The device may have discarded the heads that the first delivery had brought.
+            let accepts_duplicate =
+                id.kind == MessageKind::Status && !self.completeness.has_heads();
+            let Some(content) =
+                (self.reassembly).merge_fragments(id, fragments, accepts_duplicate, context)?
+            else {
+                continue;
+            };
+            held_bytes += content.len();
+            #[cfg(feature = "simulation")]
+            let content = context.hooks.edit_plaintext(content);
+            let parsed = match id.kind {
+                MessageKind::Status if self.import.is_excluded(id.sender) => Some(()),
+                MessageKind::Status => Status::decode(&content, |epoch| {
+                    (self.roster.iterate_members_of(epoch))
+                        .position(|(member_id, _)| member_id == id.sender)
+                })
+                .map(|status| statuses.push((id.sender, status))),
+                kind => parse_records(content, kind, id.sender, recipient)
+                    .map(|mut arrived| {
+                        self.discard_excluded_records(id.sender, &mut arrived, context)
+                            .map(|()| records.extend(arrived))
+                    })
+                    .transpose()?,
+            };
+            context.counters.invalid_records += u64::from(parsed.is_none());
+        }
+        self.history.store_records(records, &self.roster, context)?;
+        Ok(statuses)
+    }
+
+    fn record_activity(
+        &mut self,
+        sender: DeviceId,
+        kind: MessageKind,
+        source: Source,
+        context: &mut Context,
+    ) {
+        if !self.is_peer(sender, source) {
+            return;
+        }
+        self.peers.record_activity(sender, source.epoch, context);
+        self.repair.end_abandonment(sender);
+        self.outbox.retry_refused(sender);
+        self.transfers.retry_refused(sender);
+        if kind == MessageKind::Original {
+            self.peers.record_partial_report(sender, source.epoch);
+        }
+        if kind != MessageKind::Status {
+            // Also for a duplicate or an incomplete record: the sender may have missed the last
+            // acknowledgment, or be waiting for room in the mailbox.
+            schedule_acknowledgment(sender, context);
+            self.announce_listening(sender, context);
+            // A peer that only writes sends no status.
+            let own_id = self.identities.get_current_id();
+            self.links.offer_key(own_id, sender, context);
+            self.repair
+                .record_data(sender, kind, &self.history, context);
+        }
+    }
+}

@@ -1,0 +1,349 @@
+//! Follows and extends the roster log on the relay.
+//!
+//! A change is: claim the next slot, seal every mailbox of the old epoch, and claim a new member's
+//! welcome. Every member finishes the last two steps before it uses the epoch, unless a later entry
+//! proves that they were done.
+
+use rand::RngExt;
+use sorrel_wire::ReadAuthorization;
+use sorrel_wire::frame::Tag;
+use sorrel_wire::mailbox::{SubscribeRequest, WriteOperation, WriteResponse};
+use sorrel_wire::slot::SlotValue;
+
+use crate::base::identities::Identities;
+use crate::base::identity::{DeviceId, PublicIdentity, Secret};
+use crate::base::limits::MAX_GROUP_DEVICES;
+use crate::base::storage::StorageResult;
+use crate::base::time::Backoff;
+use crate::base::timing::{FULL_GROUP_BACKOFF, WELCOME_BACKOFF};
+use crate::roster::{
+    Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
+    open_welcome, store_inherited,
+};
+use crate::transport::context::Context;
+use crate::transport::request::Requests;
+
+/// Nothing here is stored: a new process repeats the step that the roster implies.
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// The position that the other fields are about.
+    position: Option<LogPosition>,
+    operation: Option<(Step, Requests)>,
+    /// The next slot, or the welcome slot, has been found empty.
+    is_slot_empty: bool,
+    /// That read was sent after a seal of this epoch had been seen.
+    is_seal_unexplained: bool,
+    /// Delays the next read of a device that has no mailbox to subscribe to.
+    read_backoff: Backoff,
+    /// The subscription that waits for the seal which accompanies the welcome.
+    signal_tag: Option<Tag>,
+    /// That seal exists. Anyone with the link code can set it, so it only starts the polling.
+    is_signaled: bool,
+    /// The value with which this process has claimed the next slot.
+    claimed_value: Option<SlotValue>,
+    has_won_slot: bool,
+}
+
+/// The entries that this device may claim although the app has not requested them.
+#[derive(Clone, Copy)]
+pub(crate) struct ClaimPermits {
+    /// The `Continue` entry of a copy in a full group, which removes the original.
+    pub may_replace_original: bool,
+    /// The `Empty` entry that follows a `Leave`.
+    pub may_replace_secret: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    ReadWelcome,
+    ReadEntry {
+        follows_seal: bool,
+    },
+    ClaimEntry,
+    /// A claim that needs [`ClaimPermits::may_replace_secret`].
+    ReplaceSecret,
+    SealMailboxes,
+    ClaimWelcome,
+}
+
+impl Membership {
+    /// Returns whether the relay has answered that no member has added this device.
+    pub fn is_unwelcomed(&self) -> bool {
+        self.position.is_none() && self.is_slot_empty
+    }
+
+    /// Returns whether the relay has answered that the roster is current, and no claim has followed.
+    pub fn is_roster_current(&self) -> bool {
+        self.is_slot_empty && self.claimed_value.is_none()
+    }
+
+    /// Makes a device that waits to be added, or for room in its group, ask again.
+    pub fn request_sync(&mut self, roster: &Roster, identities: &Identities) {
+        if self.position.is_none() || find_blocking_original(roster, identities).is_some() {
+            *self = Self::default();
+        }
+    }
+
+    /// Returns whether the device may write in its epoch, and no step is under way.
+    pub fn is_settled(&self, roster: &Roster, identities: &Identities, context: &Context) -> bool {
+        self.operation.is_none()
+            && !roster.is_secret_exposed()
+            && is_epoch_usable(roster, identities, context)
+    }
+
+    /// Returns whether an entry of this process has won its slot since the last call.
+    pub fn take_won_slot(&mut self) -> bool {
+        std::mem::take(&mut self.has_won_slot)
+    }
+
+    /// Advances the log. Returns the entries that it has applied.
+    pub fn drive(
+        &mut self,
+        roster: &mut Roster,
+        identities: &Identities,
+        permits: ClaimPermits,
+        context: &mut Context,
+    ) -> StorageResult<Vec<Entry>> {
+        let mut entries = Vec::new();
+        if let Some(tag) = self.signal_tag.filter(|_| !self.is_signaled)
+            && context
+                .session
+                .take_pushes(tag)
+                .iter()
+                .any(|push| push.is_sealed)
+        {
+            self.is_signaled = true;
+            self.read_backoff = Backoff::default();
+        }
+        // On a new connection, a check for relay data loss must precede the repetition.
+        (self.operation).take_if(|(step, _)| {
+            matches!(step, Step::ReplaceSecret) && !permits.may_replace_secret
+        });
+        loop {
+            if self.position != roster.get_position() {
+                *self = Self {
+                    position: roster.get_position(),
+                    has_won_slot: self.has_won_slot,
+                    ..Self::default()
+                };
+            }
+            if self.operation.is_none() && context.session.is_established() {
+                self.start_next_step(roster, identities, permits, context)?;
+            }
+            let Some((step, requests)) = &mut self.operation else {
+                return Ok(entries);
+            };
+            let step = *step;
+            let Some(mut responses) = requests.poll(context) else {
+                return Ok(entries);
+            };
+            self.operation = None;
+            let value = responses.pop().and_then(get_slot_value);
+            entries.extend(self.finish_step(step, value, roster, identities, context)?);
+        }
+    }
+
+    /// Claims the next slot for `change`. The caller has checked that this device may make it.
+    pub fn propose(
+        &mut self,
+        change: (ChangeId, Change),
+        roster: &Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.start_claim(Step::ClaimEntry, change, roster, identities, context)
+    }
+
+    fn start_claim(
+        &mut self,
+        step: Step,
+        change: (ChangeId, Change),
+        roster: &Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
+        let slot = roster.get_next_slot(&mut context.database)?;
+        let next_secret = Secret(context.rng.random());
+        let author = roster.find_acting_identity(identities);
+        let value = author.and_then(|author| roster.propose(author, change, &next_secret, &slot));
+        self.claimed_value.clone_from(&value);
+        let operation = WriteOperation::ClaimSlot(value.expect("the change was checked"));
+        self.start_step(step, Requests::new(&slot.get_address(), operation));
+        Ok(())
+    }
+
+    fn start_step(&mut self, step: Step, requests: Requests) {
+        self.operation = Some((step, requests));
+    }
+
+    fn start_next_step(
+        &mut self,
+        roster: &Roster,
+        identities: &Identities,
+        permits: ClaimPermits,
+        context: &mut Context,
+    ) -> StorageResult {
+        let read = |slot: Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
+        let Some(epoch) = roster.get_epoch() else {
+            // A device that was removed in format version 1 has no epoch either.
+            let public_identity = &identities.get_first().public_identity;
+            if !roster.has_removed(identities) && self.plan_welcome_read(public_identity, context) {
+                self.start_step(Step::ReadWelcome, read(Slot::for_welcome(public_identity)));
+            }
+            return Ok(());
+        };
+        let is_removed = roster.has_removed(identities);
+        let follows_seal = context.session.has_seen_seal(epoch);
+        let is_blocked =
+            !permits.may_replace_original && find_blocking_original(roster, identities).is_some();
+        let should_read = follows_seal && !self.is_seal_unexplained
+            || !roster.is_finished() && !self.is_slot_empty
+            || is_blocked && self.read_backoff.is_ready(&context.timers);
+        if should_read && !is_removed {
+            let slot = roster.get_next_slot(&mut context.database)?;
+            self.start_step(Step::ReadEntry { follows_seal }, read(slot));
+        } else if !roster.is_finished() {
+            self.start_step(
+                Step::SealMailboxes,
+                build_seals(epoch - 1, roster, context)?,
+            );
+        } else if !is_removed && !is_blocked && !is_epoch_usable(roster, identities, context) {
+            // A copy adds itself. Otherwise the epoch is sealed without an entry.
+            let identity = identities.get_current();
+            let change = match roster.get_listing(identity.device_id) {
+                None => Change::Continue(identity.public_identity.clone()),
+                Some(_) => Change::Empty,
+            };
+            let change_id = ChangeId(context.rng.random());
+            self.propose((change_id, change), roster, identities, context)?;
+        } else if roster.is_secret_exposed()
+            && permits.may_replace_secret
+            && is_epoch_usable(roster, identities, context)
+        {
+            let change = (ChangeId(context.rng.random()), Change::Empty);
+            self.start_claim(Step::ReplaceSecret, change, roster, identities, context)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether to read the welcome slot: once with each subscription, and from the signal on.
+    fn plan_welcome_read(
+        &mut self,
+        public_identity: &PublicIdentity,
+        context: &mut Context,
+    ) -> bool {
+        let session = &mut context.session;
+        if !self.read_backoff.is_ready(&context.timers) || !session.can_subscribe() {
+            return false;
+        }
+        if self.is_signaled
+            || self
+                .signal_tag
+                .is_some_and(|tag| session.is_subscribed(tag))
+        {
+            return self.is_signaled;
+        }
+        let request = SubscribeRequest {
+            authorization: ReadAuthorization::Key(derive_welcome_signal_key(public_identity)),
+            credit_cells: 1,
+            should_seal: false,
+        };
+        let now = context.timers.get_now();
+        self.signal_tag = Some(session.subscribe(&request, None, now, &mut context.rng));
+        true
+    }
+
+    fn finish_step(
+        &mut self,
+        step: Step,
+        value: Option<SlotValue>,
+        roster: &mut Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult<Option<Entry>> {
+        let database = &mut context.database;
+        match (step, value) {
+            (Step::ReadWelcome, value) => {
+                let opened = value.and_then(|value| open_welcome(&value, identities.get_first()));
+                if let Some((welcome, transitions)) = opened {
+                    store_inherited(&transitions, database)?;
+                    roster.start(welcome, database)?;
+                } else {
+                    self.is_slot_empty = true;
+                    context.record_failure(&mut self.read_backoff, WELCOME_BACKOFF);
+                }
+            }
+            (Step::ReadEntry { .. } | Step::ClaimEntry | Step::ReplaceSecret, Some(value)) => {
+                self.has_won_slot |= self.claimed_value.take().as_ref() == Some(&value);
+                return roster.apply_value(&value, identities, database);
+            }
+            (Step::ReadEntry { follows_seal }, None) => {
+                self.is_slot_empty = true;
+                // A claim would fork the log if the relay has lost the entry together with the seal.
+                context.session.forget_earlier_seals();
+                self.is_seal_unexplained = follows_seal
+                    && (roster.get_epoch())
+                        .is_some_and(|epoch| context.session.has_seen_seal(epoch));
+                if find_blocking_original(roster, identities).is_some() {
+                    context.record_failure(&mut self.read_backoff, FULL_GROUP_BACKOFF);
+                }
+            }
+            (Step::ClaimEntry | Step::ReplaceSecret, None) => {}
+            (Step::SealMailboxes, _) => {
+                let epoch = roster.get_epoch().expect("the device is in a group");
+                let welcome = roster.build_welcome(&Epoch::load(epoch, database)?, database)?;
+                match welcome.filter(|_| !roster.has_removed(identities)) {
+                    Some(welcome) => {
+                        let mut requests = Requests::default();
+                        welcome.push_to(&mut requests);
+                        self.start_step(Step::ClaimWelcome, requests);
+                    }
+                    None => roster.mark_finished(),
+                }
+            }
+            (Step::ClaimWelcome, _) => roster.mark_finished(),
+        }
+        Ok(None)
+    }
+}
+
+/// Returns whether this device is a member of a finished epoch that it does not know to be over.
+pub(crate) fn is_epoch_usable(roster: &Roster, identities: &Identities, context: &Context) -> bool {
+    roster.is_finished()
+        && roster.is_member(identities.get_current_id())
+        && roster
+            .get_epoch()
+            .is_some_and(|epoch| !context.session.has_seen_seal(epoch))
+}
+
+/// Returns the original of a copy that has yet to join, if the group has no room for both.
+pub(crate) fn find_blocking_original(roster: &Roster, identities: &Identities) -> Option<DeviceId> {
+    let original_id = roster.find_acting_identity(identities)?.device_id;
+    let is_blocking = original_id != identities.get_current_id()
+        && roster.get_epoch().is_some()
+        && roster.is_member(original_id)
+        && roster.iterate_members().count() >= MAX_GROUP_DEVICES;
+    is_blocking.then_some(original_id)
+}
+
+/// Returns the seals of every mailbox of `epoch`.
+fn build_seals(epoch: u64, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
+    let (epoch, mut requests) = (
+        Epoch::load(epoch, &mut context.database)?,
+        Requests::default(),
+    );
+    for (device_id, _) in roster.iterate_members_of(epoch.number) {
+        requests.push(
+            &roster.derive_address(&epoch, device_id),
+            WriteOperation::Seal,
+        );
+    }
+    Ok(requests)
+}
+
+pub(crate) fn get_slot_value(response: WriteResponse) -> Option<SlotValue> {
+    match response {
+        WriteResponse::Slot(value) => value,
+        _ => None,
+    }
+}
