@@ -130,7 +130,7 @@ impl<'de> Deserializer<'de> for &mut Builder<'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 f32 f64 char unit_struct identifier ignored_any
+        i8 i16 i32 i64 f32 char unit_struct identifier ignored_any
     }
 
     fn is_human_readable(&self) -> bool {
@@ -149,6 +149,13 @@ impl<'de> Deserializer<'de> for &mut Builder<'de> {
         // From 128 on, a byte differs from the varint of a wider type.
         let range = if self.is_in_array { 0..=9 } else { 128..=255 };
         visitor.visit_u8(self.rng.random_range(range))
+    }
+
+    /// Only the words of a byte array are floats.
+    fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_f64(f64::from_le_bytes(
+            [(); 8].map(|()| self.rng.random_range(0..=9)),
+        ))
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

@@ -33,6 +33,7 @@ pub struct ChannelHeader {
     /// The generation of the relay key that the channel is encapsulated to.
     pub key_epoch: u32,
     /// The HPKE encapsulated key.
+    #[serde(with = "crate::byte_array")]
     pub encapsulated_key: [u8; 32],
 }
 

@@ -13,8 +13,22 @@ use crate::signature::{Signature, VerifyingKey};
 macro_rules! define_opaque_bytes {
     ($(#[$attribute:meta])* $visibility:vis struct $name:ident($length:expr);) => {
         $(#[$attribute])*
-        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
-        $visibility struct $name(pub [u8; $length]);
+        #[derive(Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+        $visibility struct $name(#[serde(with = "sorrel_wire::byte_array")] pub [u8; $length]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                $crate::byte_array::compare_arrays(&self.0, &other.0)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl std::fmt::Debug for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -190,11 +204,20 @@ impl ReleaseKey {
 /// Parts are concatenated: under one label, only the last part may vary in length.
 pub fn derive_bytes<const LENGTH: usize>(label: &str, parts: &[&[u8]]) -> [u8; LENGTH] {
     const PREFIX: &[u8] = b"sorrel1 ";
+    const SHORT_INPUT_BYTES: usize = 2 * blake3::BLOCK_LEN;
     let mut key = [0; blake3::KEY_LEN];
     key[..PREFIX.len()].copy_from_slice(PREFIX);
     key[PREFIX.len()..][..label.len()].copy_from_slice(label.as_bytes());
     let hash = if let [part] = parts {
         blake3::keyed_hash(&key, part)
+    } else if parts.iter().map(|part| part.len()).sum::<usize>() <= SHORT_INPUT_BYTES {
+        // A `Hasher` takes longer to set up than such an input takes to hash.
+        let (mut input, mut length) = ([0; SHORT_INPUT_BYTES], 0);
+        for part in parts {
+            input[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        blake3::keyed_hash(&key, &input[..length])
     } else {
         let mut hasher = blake3::Hasher::new_keyed(&key);
         for part in parts {
