@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sorrel_net::link::FrameBuffer;
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{
     Action, ChannelCache, ClusterConfig, GatewayEvent, GatewayId, GatewaySession, Input,
@@ -91,7 +92,12 @@ impl Relay {
             while let Some(action) = self.node.poll_action() {
                 if let Action::Gateway(_, mut event) = action {
                     (self.edit_event)(&mut event);
-                    self.session.handle_event(event, &mut output);
+                    let mut frames = FrameBuffer::default();
+                    self.session.handle_event(event, &mut output, &mut frames);
+                    for message in frames.take_messages() {
+                        let frame = sorrel_wire::codec::decode(&message);
+                        output.frames.push(frame.expect("an event is one frame"));
+                    }
                 }
             }
             if output.requests.is_empty() && self.node.poll_timeout() > self.now {

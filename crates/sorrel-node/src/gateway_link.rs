@@ -88,8 +88,8 @@ impl GatewayLink {
     /// Seals `event` even while the gateway does not read, because its cells keep the buffers of peer
     /// links allocated.
     pub fn send_event(&mut self, links: &mut Links, now: Duration, event: GatewayEvent) {
-        self.session.handle_event(event, &mut self.output);
-        self.queue_frames(links, now);
+        let frames = links.get_frames(self.index, now);
+        self.session.handle_event(event, &mut self.output, frames);
         if !self.output.requests.is_empty() {
             links.mark_ready(self.index);
         }

@@ -25,7 +25,7 @@ use crate::{CELL_BYTES, hpke_receiver};
 const HPKE_INFO: &[u8] = b"sorrel1 channel";
 
 /// The encoding of a [`Context`]: a variant index and a nonce.
-const MAX_CONTEXT_BYTES: usize = 1 + NONCE_BYTES;
+pub(crate) const MAX_CONTEXT_BYTES: usize = 1 + NONCE_BYTES;
 
 /// Identifies a channel. While the channel lasts it is a pseudonym, so it is never stored or logged.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -187,14 +187,8 @@ impl ChannelSecret {
         Ok(Self(*secret.ok_or(ChannelError::InvalidKey)?))
     }
 
-    /// Like [`Channel::seal`].
-    pub fn seal<T: Serialize>(
-        &self,
-        context: Context,
-        payload: &T,
-        rng: &mut impl CryptoRng,
-    ) -> Sealed {
-        seal_payload(&AeadKey::new(&self.0), context, payload, rng)
+    pub(crate) fn expand_key(&self) -> AeadKey {
+        AeadKey::new(&self.0)
     }
 
     /// Like [`Channel::open_shared_write`].
@@ -238,7 +232,7 @@ impl PushChain {
 }
 
 impl Context {
-    fn encode_into(self, buffer: &mut [u8; MAX_CONTEXT_BYTES]) -> &[u8] {
+    pub(crate) fn encode_into(self, buffer: &mut [u8; MAX_CONTEXT_BYTES]) -> &[u8] {
         postcard::to_slice(&self, buffer).expect("a context has at most MAX_CONTEXT_BYTES")
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use sorrel_net::link::FrameBuffer;
 use sorrel_relay::map::{ClusterMap, MapChange};
 use sorrel_relay::message::{DiskHistory, PeerMessage};
 use sorrel_relay::{Action, ChannelCache, GatewayId, GatewaySession, Input, Node, SessionOutput};
@@ -210,9 +211,13 @@ impl Process {
                 Action::Gateway(gateway_id, event) => {
                     let mut sessions = self.sessions.iter();
                     if let Some((&gateway, _)) = sessions.find(|(_, (id, _))| *id == gateway_id) {
+                        let mut frames = FrameBuffer::default();
                         self.run_session(world, gateway, |session, output| {
-                            session.handle_event(event, output);
+                            session.handle_event(event, output, &mut frames);
                         })?;
+                        for message in frames.take_messages() {
+                            self.links.send_data(world, gateway, message.into());
+                        }
                     }
                 }
                 Action::Send(peer_id, message) => self.send_message(world, peer_id, message),
