@@ -4,8 +4,9 @@
 //! when to return, and those times are spaced at that rate, so a reconnect storm comes back as a
 //! steady stream.
 
-use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -40,6 +41,10 @@ const RETRY_OVERBOOKING_FACTOR: f64 = 4.0;
 /// Handshakes that may start at once, as a period at the current rate.
 const HANDSHAKE_BURST: Duration = Duration::from_millis(50);
 
+/// The addresses that one call of [`Admission::expire_addresses`] checks, and the start of the first.
+const EXPIRY_BATCH_LENGTH: usize = 256;
+pub(crate) const LEAST_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+
 /// Clones share their state.
 #[derive(Clone)]
 pub(crate) struct Admission {
@@ -72,8 +77,9 @@ struct State {
     /// The latest time at which a rejected connection was told to return.
     last_retry_at: Instant,
     connection_count: usize,
-    /// An entry lasts while it has connections or one of its buckets is not full.
-    networks: HashMap<IpAddr, Network>,
+    /// An entry lasts while it has connections or one of its buckets is not full. A hash table would
+    /// rehash under the lock, which workers take when a connection ends.
+    networks: BTreeMap<IpAddr, Network>,
     budget_file: Option<Arc<BudgetFile>>,
 }
 
@@ -99,7 +105,7 @@ impl Admission {
             next_slot_at: now,
             last_retry_at: now,
             connection_count: 0,
-            networks: HashMap::new(),
+            networks: BTreeMap::new(),
             budget_file: None,
         };
         Self {
@@ -154,17 +160,31 @@ impl Admission {
         state.rate.get_per_s()
     }
 
-    /// Forgets the addresses that no limit applies to any more.
-    pub fn expire_addresses(&self, now: Instant) {
-        let mut state = self.lock_state();
-        if let Some(file) = &state.budget_file {
-            file.expire_entries(SystemTime::now());
-        }
-        state.networks.retain(|_, network| {
-            network.connection_count > 0
-                || !network.bucket.is_full(now)
-                || !network.budget.is_full(now)
+    /// Forgets the addresses that no limit applies to any more, of a batch from `start`. Returns the start
+    /// of the next batch.
+    pub fn expire_addresses(&self, start: IpAddr, now: Instant) -> Option<IpAddr> {
+        let networks = &mut self.lock_state().networks;
+        let next_start = networks
+            .range(start..)
+            .nth(EXPIRY_BATCH_LENGTH)
+            .map(|entry| *entry.0);
+        let range = (
+            Bound::Included(start),
+            next_start.map_or(Bound::Unbounded, Bound::Excluded),
+        );
+        let expired = networks.extract_if(range, |_, network| {
+            network.connection_count == 0
+                && network.bucket.is_full(now)
+                && network.budget.is_full(now)
         });
+        expired.for_each(drop);
+        next_start
+    }
+
+    /// Forgets the budgets in the file that have refilled.
+    pub fn expire_saved_budgets(&self) {
+        let file = self.lock_state().budget_file.clone();
+        file.inspect(|file| file.expire_entries(SystemTime::now()));
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -289,7 +309,7 @@ mod tests {
     use super::*;
     use crate::config::list_loopback_networks;
 
-    const LOOPBACK: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+    const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
     fn admit_from(
         admission: &Admission,
@@ -388,10 +408,30 @@ mod tests {
                 .charge_frame(&write, false, now)
                 .unwrap();
         }
-        admission.expire_addresses(now + Duration::from_secs(31));
+        admission.expire_addresses(LEAST_ADDRESS, now + Duration::from_secs(31));
         assert_eq!(admission.lock_state().networks.len(), 1);
-        admission.expire_addresses(now + Duration::from_secs(33));
+        admission.expire_addresses(LEAST_ADDRESS, now + Duration::from_secs(33));
         assert!(admission.lock_state().networks.is_empty());
+    }
+
+    #[test]
+    fn expires_addresses_in_batches() {
+        let now = Instant::now();
+        let admission = Admission::new(Limits::default(), Vec::new(), 1, now);
+        for index in 1..=300 {
+            admission
+                .admit(Ipv4Addr::from_bits(index).into(), now)
+                .unwrap();
+            admission
+                .admit(Ipv6Addr::from_bits(u128::from(index) << 80).into(), now)
+                .unwrap();
+        }
+        let (mut start, mut counts) = (Some(LEAST_ADDRESS), Vec::new());
+        while let Some(address) = start {
+            start = admission.expire_addresses(address, now + Duration::from_secs(3));
+            counts.push(admission.lock_state().networks.len());
+        }
+        assert_eq!(counts, [344, 88, 0]);
     }
 
     #[test]
@@ -401,9 +441,9 @@ mod tests {
         let attempts = (0..1_000).map(|_| admit_from(&admission, "192.0.2.1", now));
         assert_eq!(attempts.filter(Result::is_ok).count(), 400);
         assert!(admit_from(&admission, "192.0.2.2", now).is_ok());
-        admission.expire_addresses(now);
+        admission.expire_addresses(LEAST_ADDRESS, now);
         assert_eq!(admission.lock_state().networks.len(), 2);
-        admission.expire_addresses(now + Duration::from_secs(3));
+        admission.expire_addresses(LEAST_ADDRESS, now + Duration::from_secs(3));
         assert!(admission.lock_state().networks.is_empty());
     }
 }

@@ -2,15 +2,21 @@
 //!
 //! No disk may hold anything about an address, so a reboot does renew them. An entry has only a keyed
 //! hash of its address, and is deleted once its budgets have refilled.
+//!
+//! A worker only appends a changed entry to the encoded map. The listener's thread rewrites the file.
 
 use std::collections::BTreeMap;
+use std::fs::OpenOptions;
+use std::io::{self, Write};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use sorrel_net::config::write_file_atomically;
 use sorrel_wire::codec;
+use sorrel_wire::frame::decode_frames;
 use sorrel_wire::keys::derive_bytes;
 
 pub(crate) const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
@@ -26,6 +32,7 @@ pub(crate) struct BudgetFile {
     path: PathBuf,
     key: [u8; 32],
     entries: Mutex<Entries>,
+    has_appended_entries: AtomicBool,
     write_warning: Once,
 }
 
@@ -37,11 +44,12 @@ impl BudgetFile {
         let name = data_encoding::HEXLOWER.encode(&name);
         let path = directory.join(format!("sorrel-budgets-{name}"));
         let bytes = path.is_file().then(|| std::fs::read(&path).ok()).flatten();
-        let entries = bytes.and_then(|bytes| codec::decode(&bytes).ok());
+        let entries = bytes.and_then(|bytes| decode_entries(&bytes));
         Self {
             path,
             key: derive_bytes("budget file key", &[secret]),
             entries: Mutex::new(entries.unwrap_or_default()),
+            has_appended_entries: false.into(),
             write_warning: Once::new(),
         }
     }
@@ -68,8 +76,16 @@ impl BudgetFile {
     pub fn save_refill_times(&self, network: IpAddr, refill_times: RefillTimes, now: SystemTime) {
         let full_times = refill_times.map(|(time_s, rate)| (to_unix_s(now) + time_s, rate));
         let mut entries = self.lock_entries();
-        entries.insert(self.compute_digest(network), full_times);
-        self.write_entries(&entries);
+        let digest = self.compute_digest(network);
+        entries.insert(digest, full_times);
+        if entries.len() == 1 {
+            return self.write_entries(&entries);
+        }
+        self.has_appended_entries.store(true, Relaxed);
+        let file = OpenOptions::new().append(true).open(&self.path);
+        self.warn_of_error(
+            file.and_then(|mut file| file.write_all(&codec::encode(&(digest, full_times)))),
+        );
     }
 
     /// Deletes the entries whose budgets are full, and the file with the last one.
@@ -81,7 +97,7 @@ impl BudgetFile {
                 .iter()
                 .any(|(time_s, _)| *time_s > to_unix_s(now))
         });
-        if entries.len() < entry_count {
+        if self.has_appended_entries.swap(false, Relaxed) || entries.len() < entry_count {
             self.write_entries(&entries);
         }
     }
@@ -91,6 +107,10 @@ impl BudgetFile {
             true => std::fs::remove_file(&self.path),
             false => write_file_atomically(&self.path, codec::encode(entries)),
         };
+        self.warn_of_error(result);
+    }
+
+    fn warn_of_error(&self, result: io::Result<()>) {
         if let Err(error) = result {
             (self.write_warning)
                 .call_once(|| tracing::warn!(%error, "a restart will renew the address budgets"));
@@ -104,6 +124,12 @@ impl BudgetFile {
     fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("a budget file does not panic")
     }
+}
+
+fn decode_entries(mut bytes: &[u8]) -> Option<Entries> {
+    let mut entries: Entries = codec::decode_next(&mut bytes).ok()?;
+    entries.extend(decode_frames::<([u8; 16], RefillTimes)>(bytes).flatten());
+    Some(entries)
 }
 
 fn to_unix_s(time: SystemTime) -> f64 {
@@ -139,6 +165,26 @@ mod tests {
 
         file.expire_entries(get_time(1100));
         assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn appends_each_change_and_compacts_later() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = BudgetFile::open(directory.path(), b"a");
+        let get_length = || file.path.metadata().unwrap().len();
+        for time_s in [100.0, 200.0] {
+            for index in 0..100 {
+                file.save_refill_times([192, 0, 2, index].into(), [(time_s, 1.0); 2], UNIX_EPOCH);
+            }
+        }
+        assert_eq!(get_length(), 1 + 200 * 48);
+        let reopened = BudgetFile::open(directory.path(), b"a");
+        assert_eq!(
+            reopened.find_refill_times([192, 0, 2, 7].into(), UNIX_EPOCH),
+            Some([(200.0, 1.0); 2])
+        );
+        file.expire_entries(UNIX_EPOCH);
+        assert_eq!(get_length(), 1 + 100 * 48);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::admission::{Admission, Permit, Rejection};
+use crate::admission::{Admission, LEAST_ADDRESS, Permit, Rejection};
 use crate::admission_rate::ADJUSTMENT_INTERVAL;
 use crate::config::GatewayConfig;
 use crate::metrics::{AnswerCounter, Metrics};
@@ -186,7 +186,13 @@ impl Listener {
     async fn expire_addresses(&self) {
         loop {
             sleep(ADDRESS_EXPIRY_INTERVAL).await;
-            self.admission.expire_addresses(Instant::now());
+            self.admission.expire_saved_budgets();
+            let mut next_start = Some(LEAST_ADDRESS);
+            while let Some(start) = next_start {
+                next_start = self.admission.expire_addresses(start, Instant::now());
+                // Workers get the lock meanwhile, and connections are accepted.
+                sleep(Duration::from_millis(1)).await;
+            }
         }
     }
 }

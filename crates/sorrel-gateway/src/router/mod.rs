@@ -16,6 +16,7 @@ mod rebalancing;
 mod redemptions;
 mod subscriptions;
 mod sweep;
+mod tag_table;
 mod write_queue;
 mod writes;
 
@@ -50,6 +51,7 @@ use self::reachability::ReachabilityProbes;
 use self::redemptions::LEDGER_TAG;
 use self::subscriptions::Subscription;
 use self::sweep::Sweep;
+use self::tag_table::TagTable;
 use self::writes::Write;
 use crate::budget::Budget;
 use crate::config::{GatewayConfig, Limits, Timeouts};
@@ -84,7 +86,7 @@ pub struct Router {
     notifier: NotifierQueue,
     /// Keyed by link tag. Those are random, so a fast hash function with a fixed seed is safe.
     writes: HashMap<Tag, Write, foldhash::fast::FixedState>,
-    subscriptions: HashMap<Tag, Subscription, foldhash::fast::FixedState>,
+    subscriptions: TagTable<Subscription>,
     failovers: BTreeMap<NodeId, SubscriptionFailover>,
     sweep: Sweep,
     probes: ReachabilityProbes,
@@ -117,7 +119,7 @@ impl Router {
             nodes: NodeTable::new(config.aperture, Arc::clone(&metrics)),
             notifier: NotifierQueue::new(config),
             writes: HashMap::default(),
-            subscriptions: HashMap::default(),
+            subscriptions: TagTable::default(),
             failovers: BTreeMap::new(),
             sweep: Sweep::default(),
             probes: ReachabilityProbes::new(now),
@@ -337,9 +339,7 @@ impl Router {
     /// Moves a node's requests to others and stops listing it.
     pub fn remove_node(&mut self, node_id: NodeId, now: Instant) {
         self.handle_link_closed(node_id, now);
-        for tag in self.list_subscriptions(node_id) {
-            self.move_subscription(tag, now);
-        }
+        self.finish_failover(node_id, now);
         self.nodes.remove(node_id);
     }
 
@@ -352,7 +352,7 @@ impl Router {
     pub fn handle_link_closed(&mut self, node_id: NodeId, now: Instant) {
         self.nodes.set_link(node_id, false);
         self.fail_over_writes(node_id, now);
-        self.start_failover(node_id, true);
+        self.start_failover(node_id, true, now);
     }
 
     /// Handles a message from a node. After an error the caller closes the link.
@@ -379,7 +379,7 @@ impl Router {
     pub fn handle_tick(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         for node_id in self.nodes.handle_tick(now, elapsed, &self.timeouts) {
-            self.start_failover(node_id, false);
+            self.start_failover(node_id, false, now);
         }
         self.hedge_silent_writes(now);
         self.advance_failovers(now);

@@ -30,10 +30,10 @@ const MAX_DEFERRED_ACK_BYTES: usize = 16 * CELL_BYTES;
 
 pub(super) struct Subscription {
     pub origin: Origin,
-    node_id: NodeId,
+    pub node_id: NodeId,
     displacement: Option<Displacement>,
     /// The time of the request or of the last push.
-    active_at: Instant,
+    pub active_at: Instant,
     /// Pushed since the last ack.
     unacked_bytes: usize,
     /// Kept until the first push or ack, which another node would not know about.
@@ -143,17 +143,6 @@ impl Router {
         }
         self.attempt_subscription(origin, request, node_ids, now);
         self.record_redirect(origin.connection_id, node_ids, now);
-    }
-
-    /// Returns the subscriptions that `node_id` serves, the most recently active last.
-    pub(super) fn list_subscriptions(&self, node_id: NodeId) -> Vec<Tag> {
-        let entries = self.subscriptions.iter();
-        let entries = entries.filter(|(_, subscription)| subscription.node_id == node_id);
-        let mut entries: Vec<_> = entries
-            .map(|(tag, entry)| (entry.active_at, *tag))
-            .collect();
-        entries.sort_unstable();
-        entries.into_iter().map(|(_, tag)| tag).collect()
     }
 
     /// Moves a subscription to another node or fails it, if it is still open.

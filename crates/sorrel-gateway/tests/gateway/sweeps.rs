@@ -2,7 +2,7 @@
 
 use sorrel_gateway::{ConnectionId, Directive};
 use sorrel_net::device::CloseReason;
-use sorrel_wire::frame::GatewayFrame;
+use sorrel_wire::frame::{GatewayFrame, NodeId};
 
 use crate::harness::*;
 use crate::virtual_router::VirtualRouter;
@@ -73,4 +73,22 @@ async fn spreads_a_revocation_over_ticks_but_forwards_no_further_request() {
         harness.run_ticks(1);
     }
     assert_eq!((ids.len(), harness.request_counts[0]), (0, 0));
+}
+
+#[tokio::test]
+async fn moves_the_subscriptions_of_a_lost_link_in_bounded_steps_but_none_of_the_next_link() {
+    let mut harness = VirtualRouter::start(&[0]).await;
+    let ids = Vec::from_iter((0..50_000).map(|_| harness.connect()));
+    (ids[1..].iter()).for_each(|id| harness.send(*id, 1, create_subscribe(0)));
+    harness.run_ticks(1);
+    harness.router.handle_link_closed(NodeId(0), harness.now);
+    harness.router.handle_link_opened(NodeId(0));
+    harness.run_ticks(1);
+    harness.send(ids[0], 1, create_subscribe(0));
+    for tick_count in 1..100 {
+        let moved_count = harness.get_metric("evacuated_subscriptions_total");
+        assert_eq!(moved_count, (512 * tick_count).min(49_999));
+        harness.run_ticks(1);
+    }
+    assert_eq!(harness.get_metric("subscriptions"), 1);
 }
