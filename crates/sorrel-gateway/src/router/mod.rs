@@ -6,6 +6,7 @@ mod aperture;
 mod charging;
 mod connections;
 mod failover;
+mod input;
 mod link_queue;
 mod nodes;
 mod notifier;
@@ -32,8 +33,8 @@ use sorrel_net::device::{CloseReason, TransferSample};
 use sorrel_wire::channel::Channel;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{
-    DeviceFrame, DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, NodeLinkFrame,
-    Tag, UpstreamBody, UpstreamFrame, decode_frames, take_shared_frames,
+    DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, NodeLinkFrame, Tag,
+    take_shared_frames,
 };
 use sorrel_wire::relay_key::SignedRelayKey;
 
@@ -243,17 +244,6 @@ impl Router {
         self.connections.recycle_message(message);
     }
 
-    /// Returns what the caller does with the connection now.
-    pub fn get_directive(&mut self, id: ConnectionId, now: Instant) -> Directive {
-        match self.connections.get_directive(id, now) {
-            Directive::Read if self.is_input_blocked(id) => {
-                self.connections.wake(id);
-                Directive::Pause
-            }
-            directive => directive,
-        }
-    }
-
     /// Returns what the caller does with the open link to `peer` now.
     pub fn get_link_directive(&mut self, peer: Peer) -> LinkDirective<'_> {
         let queue = match peer {
@@ -280,54 +270,6 @@ impl Router {
             && sample_transfer() == TransferSample::Advancing
         {
             connection.record_output_progress(now);
-        }
-    }
-
-    /// Handles a message from a device. A protocol violation closes only that connection.
-    pub fn handle_device_message(&mut self, id: ConnectionId, message: &[u8], now: Instant) {
-        self.refresh_connection(id, now);
-        if self.connections.get_mut(id).is_closing() {
-            return;
-        }
-        let (mut frame_count, mut has_ack) = (0, false);
-        let mut expanded_bytes = message.len();
-        let result = decode_frames(message).try_for_each(|frame| {
-            frame_count += 1;
-            match frame.map_err(|_| CloseReason::Malformed)? {
-                DeviceFrame::Ping => self.connections.send_frame(id, &GatewayFrame::Pong, now),
-                DeviceFrame::Notifier(tag, request) => {
-                    self.handle_notifier_request(id, tag, request, now)?;
-                }
-                DeviceFrame::SetWill(Some(will)) if !will.is_within_limits() => {
-                    return Err(CloseReason::Malformed);
-                }
-                DeviceFrame::SetWill(will) => self.set_will(id, will),
-                DeviceFrame::Redeem(redemption) => self.start_redemption(id, &redemption, now)?,
-                DeviceFrame::Forward(frame) if frame.tag == LEDGER_TAG => {
-                    return Err(CloseReason::Malformed);
-                }
-                DeviceFrame::Forward(mut frame) => {
-                    let shared_input = &mut self.connections.get_mut(id).shared_input;
-                    if !shared_input.resolve_bodies(&mut frame.body) {
-                        return Err(CloseReason::Malformed);
-                    }
-                    if let UpstreamBody::SharedWrite(_, _, shared) = &frame.body {
-                        expanded_bytes += shared.bodies.len();
-                    }
-                    has_ack |= matches!(frame.body, UpstreamBody::Ack(_));
-                    self.handle_upstream_frame(id, frame, now)?;
-                }
-            }
-            Ok(())
-        });
-        let connection = self.connections.get_mut(id);
-        connection.record_input(frame_count, expanded_bytes, now);
-        // An empty message is the heartbeat of a device that is receiving a long message.
-        if message.is_empty() || has_ack {
-            connection.record_output_progress(now);
-        }
-        if let Err(reason) = result {
-            self.connections.close(id, reason);
         }
     }
 
@@ -448,39 +390,6 @@ impl Router {
             NodeLinkFrame::Pong => self.nodes.get_mut(node_id).round_trip.record_pong(now),
             NodeLinkFrame::Lagging => self.nodes.get_mut(node_id).record_lag(now),
         }
-    }
-
-    fn handle_upstream_frame(
-        &mut self,
-        connection_id: ConnectionId,
-        frame: UpstreamFrame,
-        now: Instant,
-    ) -> Result<(), CloseReason> {
-        let origin = Origin {
-            connection_id,
-            device_tag: frame.tag,
-        };
-        let connection = self.connections.get_mut(connection_id);
-        let subscription_tag = connection.subscriptions.get(frame.tag);
-        match (frame.body, subscription_tag) {
-            (body @ UpstreamBody::Ack(_), Some(tag)) => {
-                self.charge_frame(origin, &body, now);
-                self.forward_ack(tag, body, now);
-            }
-            (UpstreamBody::Unsubscribe, Some(tag)) => drop(self.cancel_subscription(tag)),
-            // The subscription ended while the frame was in transit.
-            (UpstreamBody::Ack(_) | UpstreamBody::Unsubscribe, None) => {}
-            _ if subscription_tag
-                .or(connection.writes.get(frame.tag))
-                .is_some() =>
-            {
-                return Err(CloseReason::Malformed);
-            }
-            // After `Unavailable`, a device would retry for each of its mailboxes separately.
-            _ if !self.nodes.has_link() => self.send_failure(origin, OVERLOADED, now),
-            (body, _) => self.start_request(origin, body, now),
-        }
-        Ok(())
     }
 
     /// Returns an unused random tag. A counter would show nodes which requests arrived together.

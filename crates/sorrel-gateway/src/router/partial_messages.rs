@@ -1,4 +1,4 @@
-//! Bounds the memory of the sockets that hold an incomplete message.
+//! Bounds the memory of the connections that hold an incomplete message, or shared bodies for a later one.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -20,7 +20,13 @@ pub(super) type PartialMessages = HashMap<ConnectionId, Instant, foldhash::fast:
 impl Router {
     /// Records whether the socket of connection `id` holds input that completes no message.
     pub fn set_partial_message(&mut self, id: ConnectionId, is_partial: bool, now: Instant) {
-        if !is_partial {
+        self.connections.get_mut(id).has_partial_message = is_partial;
+        self.update_partial_message(id, now);
+    }
+
+    pub(super) fn update_partial_message(&mut self, id: ConnectionId, now: Instant) {
+        let connection = self.connections.get_mut(id);
+        if !connection.has_partial_message && !connection.has_retained_input() {
             if !self.partial_messages.is_empty() {
                 self.partial_messages.remove(&id);
             }

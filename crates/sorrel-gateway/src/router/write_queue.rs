@@ -38,6 +38,8 @@ impl Router {
         let mut write = Write::new(origin, connection.message_index, channel, sealed, now);
         (write.class, write.shared) = (class, shared);
         let write_bytes = write.get_bytes();
+        // Its shared bodies may be a slice of an earlier message.
+        write.is_borrowing = write.shared.is_some() || connection.message_bytes > 4 * write_bytes;
         write.is_low_volume = connection.request_bytes + write_bytes <= LOW_VOLUME_CONNECTION_BYTES;
         let max_bytes = match write.is_low_volume {
             true => self.limits.worker_request_bytes.as_u64(),

@@ -3,9 +3,10 @@
 //! Writes are idempotent, so sending one to several nodes is safe. Each ends with exactly one
 //! answer, because only [`Router::remove_write`] yields the origin to send it to.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrayvec::ArrayVec;
+use bytes::Bytes;
 use sorrel_wire::budget::BudgetClass;
 use sorrel_wire::channel::{ChannelHeader, Sealed};
 use sorrel_wire::frame::{
@@ -26,6 +27,10 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// Memory of an open write besides its ciphertext.
 const WRITE_OVERHEAD_BYTES: usize = 256;
+
+/// A write that keeps a much longer message allocated gets its own copy after this time, so that the
+/// memory limits hold.
+const MAX_BORROWING_DURATION: Duration = Duration::from_millis(100);
 
 /// Retries may add this share to the bytes that nodes receive.
 const RETRY_RATIO: f64 = 0.1;
@@ -48,6 +53,8 @@ pub(super) struct Write {
     pub shared: Option<Box<SharedBodies>>,
     pub class: BudgetClass,
     pub is_low_volume: bool,
+    /// It may be a slice of a message of over four times its size.
+    pub is_borrowing: bool,
     /// Set while the write waits in the fair queue.
     pub queue_finish: Option<VirtualTime>,
     pub started_at: Instant,
@@ -176,6 +183,11 @@ impl Router {
             } else if has_budget {
                 write.failed_node.get_or_insert(write.pending_nodes[0]);
                 has_budget = self.retry_write(tag, "slow", RETRY_RESERVE_BYTES, now);
+            }
+        }
+        for write in self.writes.values_mut() {
+            if write.is_borrowing && now - write.started_at >= MAX_BORROWING_DURATION {
+                write.copy_payload();
             }
         }
         // Scans take time in proportion to the capacity.
@@ -327,6 +339,7 @@ impl Write {
             shared: None,
             class: BudgetClass::Data,
             is_low_volume: false,
+            is_borrowing: false,
             queue_finish: None,
             started_at: now,
             dispatched_at: now,
@@ -343,6 +356,14 @@ impl Write {
         self.sealed.ciphertext.len() + shared_bytes + WRITE_OVERHEAD_BYTES
     }
 
+    fn copy_payload(&mut self) {
+        self.is_borrowing = false;
+        self.sealed.ciphertext = Bytes::copy_from_slice(&self.sealed.ciphertext);
+        if let Some(shared) = &mut self.shared {
+            shared.bodies = Bytes::copy_from_slice(&shared.bodies);
+        }
+    }
+
     fn is_sent(&self) -> bool {
         self.queue_finish.is_none()
     }
@@ -350,8 +371,6 @@ impl Write {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

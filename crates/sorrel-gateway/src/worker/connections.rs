@@ -141,10 +141,10 @@ impl Worker {
         router.check_output_progress(id, || socket.sample_transfer(), now);
         let previous_bytes = socket.get_tls().get_received_bytes();
         let had_buffered_input = socket.has_buffered_input();
-        while let Directive::Read = router.get_directive(id, now)
+        while let Directive::Read = router.poll_directive(id, now)
             && let Some(message) = socket.receive_message(&mut self.buffers, now)?
         {
-            router.handle_device_message(id, &message, now);
+            router.handle_device_message(id, message, now);
         }
         if had_buffered_input != socket.has_buffered_input() {
             router.set_partial_message(id, !had_buffered_input, now);
@@ -153,7 +153,7 @@ impl Worker {
             router.handle_partial_input(id, now);
         }
         self.write_output(id, now)?;
-        match self.router.get_directive(id, now) {
+        match self.router.poll_directive(id, now) {
             Directive::Close(reason) => Err(Departure::Close(reason)),
             _ if self.load_sampler.is_shedding() => self.offer_move(id, now),
             Directive::Read | Directive::Pause => Ok(()),

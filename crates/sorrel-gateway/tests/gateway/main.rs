@@ -4,6 +4,7 @@ mod admission;
 mod bad_input;
 mod distances;
 mod harness;
+mod input;
 mod lifecycle;
 mod notifier;
 mod overload;

@@ -63,7 +63,11 @@ impl PartitionHarness {
             if self.has_failing_writes && !self.list_closed()[0] {
                 self.write_count += 1;
                 let message = encode_request(self.write_count, create_write(0, 10));
-                (self.router).handle_device_message(self.connection_ids[0], &message, self.now);
+                (self.router).handle_device_message(
+                    self.connection_ids[0],
+                    message.into(),
+                    self.now,
+                );
             }
             for _ in 0..100 {
                 self.now += TICK_INTERVAL;
@@ -115,7 +119,7 @@ impl PartitionHarness {
     /// Returns whether the failing and the idle connection are closed.
     fn list_closed(&mut self) -> [bool; 2] {
         self.connection_ids.map(|id| {
-            let directive = self.router.get_directive(id, self.now);
+            let directive = self.router.poll_directive(id, self.now);
             matches!(directive, Directive::Close(_))
         })
     }
@@ -204,7 +208,11 @@ async fn closes_a_young_connection_once_its_shard_has_been_unreachable_for_secon
     for (tag, is_close_expected) in [(1, false), (2, true)] {
         harness.run_seconds(2, SERVE_ALL);
         let message = encode_request(tag, create_subscribe(0));
-        (harness.router).handle_device_message(harness.connection_ids[0], &message, harness.now);
+        (harness.router).handle_device_message(
+            harness.connection_ids[0],
+            message.into(),
+            harness.now,
+        );
         harness.run_seconds(1, SERVE_ALL);
         assert_eq!(harness.list_closed(), [is_close_expected, false]);
     }

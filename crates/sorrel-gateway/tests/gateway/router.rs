@@ -47,7 +47,7 @@ impl RouterHarness {
 
     fn send(&mut self, tag: u64, body: UpstreamBody) {
         let message = encode_request(tag, body);
-        (self.router).handle_device_message(self.connection_id, &message, self.now);
+        (self.router).handle_device_message(self.connection_id, message.into(), self.now);
     }
 
     fn receive(&mut self, frame: &NodeLinkFrame) {
@@ -116,7 +116,7 @@ async fn paces_a_large_upload() {
     let (mut write_count, mut counts_per_step) = (0, Vec::new());
     for _ in 0..5 {
         let (id, now) = (harness.connection_id, harness.now);
-        while let Directive::Read = harness.router.get_directive(id, now) {
+        while let Directive::Read = harness.router.poll_directive(id, now) {
             write_count += 1;
             harness.send(write_count, create_write(0, WRITE_BYTES));
         }
@@ -133,7 +133,7 @@ async fn sheds_a_connection_only_without_an_open_write() {
     let shed_connection = |router: &mut Router| {
         while router.pop_message(id, now).is_some() {}
         router.shed_connections(1);
-        router.get_directive(id, now)
+        router.poll_directive(id, now)
     };
     harness.send(1, create_write(0, 10));
     assert!(matches!(
@@ -186,7 +186,7 @@ async fn count_preceding_writes(writes_per_tick: usize) -> Vec<usize> {
         for (id, open_count) in &mut open_counts {
             while *open_count < OPEN_WRITES_PER_CONNECTION {
                 let message = encode_request(next_tag, create_write(0, GREEDY_WRITE_BYTES));
-                (harness.router).handle_device_message(*id, &message, harness.now);
+                (harness.router).handle_device_message(*id, message.into(), harness.now);
                 (next_tag, *open_count) = (next_tag + 1, *open_count + 1);
             }
             node_queue.extend(harness.take_requests().iter().map(|request| request.tag));

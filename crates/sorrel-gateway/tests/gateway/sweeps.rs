@@ -16,7 +16,7 @@ fn remove_closed(
     let previous_count = ids.len();
     ids.retain(|id| {
         harness.take_frames(*id);
-        let Directive::Close(actual_reason) = harness.get_directive(*id) else {
+        let Directive::Close(actual_reason) = harness.poll_directive(*id) else {
             return true;
         };
         assert_eq!(actual_reason, reason);
@@ -50,7 +50,7 @@ async fn serves_a_connection_until_its_handoff() {
     let ids = Vec::from_iter((0..100).map(|_| harness.connect()));
     harness.router.start_draining(harness.now);
     harness.run_ticks(10);
-    assert!(matches!(harness.get_directive(ids[99]), Directive::Read));
+    assert!(matches!(harness.poll_directive(ids[99]), Directive::Read));
     harness.send(ids[99], 1, create_write(0, 10));
     harness.run_ticks(1);
     assert!(matches!(

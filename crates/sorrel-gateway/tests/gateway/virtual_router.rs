@@ -64,7 +64,7 @@ impl VirtualRouter {
     }
 
     pub fn send(&mut self, id: ConnectionId, tag: u64, body: UpstreamBody) {
-        (self.router).handle_device_message(id, &encode_request(tag, body), self.now);
+        (self.router).handle_device_message(id, encode_request(tag, body).into(), self.now);
     }
 
     pub fn take_frames(&mut self, id: ConnectionId) -> Vec<GatewayFrame> {
@@ -76,8 +76,8 @@ impl VirtualRouter {
         frames
     }
 
-    pub fn get_directive(&mut self, id: ConnectionId) -> Directive {
-        self.router.get_directive(id, self.now)
+    pub fn poll_directive(&mut self, id: ConnectionId) -> Directive {
+        self.router.poll_directive(id, self.now)
     }
 
     pub fn get_metric(&self, name: &str) -> usize {
@@ -113,7 +113,9 @@ impl VirtualRouter {
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
                     GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
                         let body = match body {
-                            UpstreamBody::Write(..) => create_response(1),
+                            UpstreamBody::Write(..) | UpstreamBody::SharedWrite(..) => {
+                                create_response(1)
+                            }
                             UpstreamBody::Subscribe(..) => create_push(1),
                             _ => continue,
                         };

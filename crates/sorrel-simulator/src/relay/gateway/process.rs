@@ -320,7 +320,7 @@ impl GatewayProcess {
                     emit_event(ClientEvent::Frame(frame));
                 }
             }
-            let message = match (self.router).get_directive(connection_id, now) {
+            let message = match (self.router).poll_directive(connection_id, now) {
                 Directive::Read => client.unread_messages.pop_front(),
                 Directive::Pause => None,
                 Directive::Close(reason) => {
@@ -342,7 +342,7 @@ impl GatewayProcess {
                     emit_event(ClientEvent::Observed(tag, observation));
                 }
             }
-            (self.router).handle_device_message(connection_id, &message, now);
+            (self.router).handle_device_message(connection_id, message, now);
         }
     }
 }
