@@ -164,6 +164,9 @@ pub struct Limits {
     /// Writes that one worker thread may have open at the nodes, however slowly they answer. Above
     /// it, writes wait while the nodes are overloaded.
     pub worker_window_bytes: ByteSize,
+    /// Writes of heavy senders that one worker thread may always have open at the nodes. Above it, they
+    /// wait while they would delay the writes of others.
+    pub worker_bulk_bytes: ByteSize,
     /// Unsent output of one worker thread. Above it, the connections with the most are closed.
     pub worker_output_bytes: ByteSize,
     /// Incomplete messages of one worker thread, at 256 KiB each. Above it, connections of the
@@ -309,6 +312,7 @@ impl Default for Limits {
             connection_output_bytes: ByteSize::mib(20),
             worker_request_bytes: ByteSize::mib(128),
             worker_window_bytes: ByteSize::kib(256),
+            worker_bulk_bytes: ByteSize::kib(256),
             worker_output_bytes: ByteSize::mib(256),
             worker_input_bytes: ByteSize::mib(384),
         }

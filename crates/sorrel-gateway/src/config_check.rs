@@ -252,6 +252,7 @@ impl GatewayConfig {
             ("limits.worker_output_bytes", limits.worker_output_bytes),
             ("limits.worker_input_bytes", limits.worker_input_bytes),
             ("limits.worker_window_bytes", limits.worker_window_bytes),
+            ("limits.worker_bulk_bytes", limits.worker_bulk_bytes),
         ];
         keys.into_iter()
             .find_map(|(key, size)| (size.as_u64() < CELL_BYTES as u64).then_some(key))

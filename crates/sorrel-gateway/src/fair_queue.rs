@@ -14,15 +14,19 @@ pub(crate) struct VirtualTime(u64);
 /// `limits.worker_request_bytes` bounds it.
 #[derive(Debug, Default)]
 pub(crate) struct FairQueue {
-    /// Each write with its finish time.
-    entries: BTreeSet<(VirtualTime, Tag)>,
-    /// The finish time of the write that left last.
+    /// Each write with its finish time. The second set has the [bulk](crate::bulk_window) writes.
+    entries: [BTreeSet<(VirtualTime, Tag)>; 2],
+    /// The latest finish time of the writes that have left.
     now: VirtualTime,
 }
 
 impl FairQueue {
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.iter().all(BTreeSet::is_empty)
+    }
+
+    pub fn has_writes(&self, is_bulk: bool) -> bool {
+        !self.entries[usize::from(is_bulk)].is_empty()
     }
 
     /// Queues a write of a connection whose previous one finishes at `previous_finish`, and returns
@@ -31,21 +35,26 @@ impl FairQueue {
         &mut self,
         tag: Tag,
         write_bytes: usize,
+        is_bulk: bool,
         previous_finish: VirtualTime,
     ) -> VirtualTime {
         let finish = VirtualTime(self.now.max(previous_finish).0 + write_bytes as u64);
-        self.entries.insert((finish, tag));
+        self.entries[usize::from(is_bulk)].insert((finish, tag));
         finish
     }
 
-    pub fn pop_write(&mut self) -> Option<Tag> {
-        let (finish, tag) = self.entries.pop_first()?;
-        self.now = finish;
+    pub fn pop_write(&mut self, allows_bulk: bool) -> Option<Tag> {
+        let sets = self.entries[..=usize::from(allows_bulk)].iter_mut();
+        let entries = sets
+            .filter(|set| !set.is_empty())
+            .min_by_key(|set| set.first().copied())?;
+        let (finish, tag) = entries.pop_first()?;
+        self.now = self.now.max(finish);
         Some(tag)
     }
 
-    pub fn remove_write(&mut self, tag: Tag, finish: VirtualTime) {
-        self.entries.remove(&(finish, tag));
+    pub fn remove_write(&mut self, tag: Tag, is_bulk: bool, finish: VirtualTime) {
+        self.entries[usize::from(is_bulk)].remove(&(finish, tag));
     }
 }
 
@@ -55,12 +64,12 @@ mod tests {
 
     fn push_writes(queue: &mut FairQueue, tags: std::ops::Range<u64>, write_bytes: usize) {
         tags.fold(VirtualTime::default(), |previous_finish, tag| {
-            queue.push_write(Tag(tag), write_bytes, previous_finish)
+            queue.push_write(Tag(tag), write_bytes, tag % 2 == 0, previous_finish)
         });
     }
 
     fn pop_tags(queue: &mut FairQueue, tag_count: usize) -> Vec<u64> {
-        let tags = std::iter::from_fn(|| queue.pop_write());
+        let tags = std::iter::from_fn(|| queue.pop_write(true));
         tags.take(tag_count).map(|tag| tag.0).collect()
     }
 

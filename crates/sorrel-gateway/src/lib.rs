@@ -9,6 +9,7 @@ mod admission;
 mod admission_rate;
 mod budget;
 mod budget_file;
+mod bulk_window;
 mod config;
 mod config_check;
 mod connector;

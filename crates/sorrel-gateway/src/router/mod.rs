@@ -55,6 +55,7 @@ use self::sweep::Sweep;
 use self::tag_table::TagTable;
 use self::writes::Write;
 use crate::budget::Budget;
+use crate::bulk_window::BulkWindow;
 use crate::config::{GatewayConfig, Limits, Timeouts};
 use crate::credit_policy::CreditPolicy;
 use crate::fair_queue::FairQueue;
@@ -95,6 +96,7 @@ pub struct Router {
     /// Memory held by `writes`.
     request_bytes: usize,
     window: WriteWindow,
+    bulk_window: BulkWindow,
     queue: FairQueue,
     retry_budget: TokenBucket,
     access_tokens: Vec<AccessToken>,
@@ -127,6 +129,7 @@ impl Router {
             partial_messages: PartialMessages::default(),
             request_bytes: 0,
             window: WriteWindow::new(config.limits.worker_window_bytes.as_u64() as usize),
+            bulk_window: BulkWindow::new(config.limits.worker_bulk_bytes.as_u64() as usize, now),
             queue: FairQueue::default(),
             retry_budget: writes::create_retry_budget(now),
             access_tokens: config.access_tokens.clone(),
@@ -195,7 +198,7 @@ impl Router {
     /// Returns whether another worker could take over the connection now. A move costs a majority
     /// read for each subscription, which overloaded nodes cannot spare.
     pub fn is_movable(&mut self, id: ConnectionId) -> bool {
-        self.queue.is_empty()
+        !self.is_overloaded()
             && !self.is_draining()
             && self.connections.get_mut(id).is_quiescent()
             && !self.notifier.has_requests_of(id)
@@ -331,6 +334,7 @@ impl Router {
             self.check_write_timeouts(now);
         }
         self.window.update_limit(now);
+        self.bulk_window.update_limit(now);
         self.dispatch_queued_writes(now);
         self.advance_notifier_requests(now);
         self.connections.wake_throttled(now);

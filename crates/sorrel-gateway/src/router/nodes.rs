@@ -47,6 +47,7 @@ pub(super) struct NodeTable {
 pub(super) struct Node {
     id: NodeId,
     link: Option<(LinkQueue, FailureDetector)>,
+    has_had_link: bool,
     avoided_until: Option<Instant>,
     /// When the deferred acks are written, unless another frame has taken them along.
     ack_deadline: Option<Instant>,
@@ -79,6 +80,7 @@ impl NodeTable {
             let node = Node {
                 id,
                 link: None,
+                has_had_link: false,
                 avoided_until: None,
                 ack_deadline: None,
                 is_absent: true,
@@ -114,6 +116,7 @@ impl NodeTable {
         let node = self.get_mut(id);
         let change = i64::from(is_open) - i64::from(node.link.is_some());
         node.link = is_open.then(|| (LinkQueue::default(), FailureDetector::new()));
+        node.has_had_link |= is_open;
         node.round_trip = RoundTrip::default();
         node.is_absent |= node.link.is_none();
         self.metrics.node_links.inc_by(change);
@@ -404,7 +407,10 @@ impl Node {
     ) {
         if self.get_liveness() >= Liveness::Unresponsive {
             // When it returns, it first has to link to its peers or work through what they have sent.
-            self.start_avoidance(now);
+            // The order in which a new worker's links open says nothing about the nodes.
+            if self.has_had_link {
+                self.start_avoidance(now);
+            }
             self.outage_duration += elapsed;
         } else {
             self.outage_duration = Duration::ZERO;

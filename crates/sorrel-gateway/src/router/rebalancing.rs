@@ -65,7 +65,7 @@ impl Router {
     /// Ends the displaced subscriptions that are due, so that their devices subscribe again.
     pub(super) fn rebalance_subscriptions(&mut self, now: Instant) {
         // Each costs a majority read, which overloaded nodes cannot spare.
-        if !self.queue.is_empty() {
+        if self.is_overloaded() {
             return;
         }
         for (home_id, tag) in self.nodes.take_due_subscriptions() {

@@ -1,4 +1,4 @@
-//! The admission of writes: the memory limits, and the wait for room in the window.
+//! The admission of writes: the memory limits, and the wait for room in the windows.
 //!
 //! A write that waits costs only memory. One that fails is uploaded again, after a backoff in which
 //! the nodes may be idle. So writes fail only at the memory limits or after `timeouts.queue`.
@@ -53,24 +53,37 @@ impl Router {
         connection.writes.insert(origin.device_tag, tag);
         connection.request_bytes += write_bytes;
         self.request_bytes += write_bytes;
-        if self.queue.is_empty() && !self.window.is_full() {
+        connection.record_write(write_bytes, now);
+        write.is_bulk = connection.is_heavy_sender && !write.is_low_volume;
+        let is_overloaded = self.window.is_full() || self.queue.has_writes(false);
+        let is_paced =
+            write.is_bulk && (self.bulk_window.is_full(now) || self.queue.has_writes(true));
+        if !is_overloaded && !is_paced {
             self.writes.insert(tag, write);
             return self.dispatch_write(tag, now);
         }
-        self.metrics.queued_writes.inc();
+        match is_overloaded {
+            true => self.metrics.queued_writes.inc(),
+            false => self.metrics.paced_writes.inc(),
+        };
         connection.queue_finish =
-            (self.queue).push_write(tag, write_bytes, connection.queue_finish);
+            (self.queue).push_write(tag, write_bytes, write.is_bulk, connection.queue_finish);
         write.queue_finish = Some(connection.queue_finish);
         self.writes.insert(tag, write);
     }
 
-    /// Sends the waiting writes that fit the window.
+    /// Sends the waiting writes that fit the windows.
     pub(super) fn dispatch_queued_writes(&mut self, now: Instant) {
         while !self.window.is_full()
-            && let Some(tag) = self.queue.pop_write()
+            && let Some(tag) = self.queue.pop_write(!self.bulk_window.is_full(now))
         {
             self.dispatch_write(tag, now);
         }
+    }
+
+    /// Returns whether writes wait because the nodes are at their capacity.
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.window.is_full() && !self.queue.is_empty()
     }
 
     /// Fails the waiting writes that match `is_selected`.

@@ -53,6 +53,8 @@ pub(super) struct Write {
     pub shared: Option<Box<SharedBodies>>,
     pub class: BudgetClass,
     pub is_low_volume: bool,
+    /// It is of a heavy sender, and not low-volume.
+    pub is_bulk: bool,
     /// It may be a slice of a message of over four times its size.
     pub is_borrowing: bool,
     /// Set while the write waits in the fair queue.
@@ -84,6 +86,7 @@ impl Router {
         let write = self.writes.get_mut(&tag).expect("the write is open");
         (write.queue_finish, write.dispatched_at) = (None, now);
         self.window.add_write(write.get_bytes());
+        self.bulk_window.add_write(write.get_bytes(), write.is_bulk);
         (self.retry_budget).deposit(write.get_bytes() as f64 * RETRY_RATIO);
         self.attempt_write(tag, Liveness::Unresponsive, now);
         self.fail_write_if_exhausted(tag, now);
@@ -104,6 +107,15 @@ impl Router {
             DownstreamBody::Response(_) => {
                 let latency = now - write.dispatched_at;
                 self.window.record_response(write.get_bytes(), latency, now);
+                self.bulk_window.record_response(latency);
+                // At the start of an upload, its sender was light too.
+                if !self
+                    .connections
+                    .get_mut(write.origin.connection_id)
+                    .is_heavy_sender
+                {
+                    self.bulk_window.start_protection(now);
+                }
                 if let Some(failed_id) = write.failed_node.filter(|id| *id != node_id)
                     && self.nodes.get_liveness(failed_id) != Liveness::Disconnected
                 {
@@ -201,8 +213,12 @@ impl Router {
             self.nodes.get_mut(*node_id).write_count -= 1;
         }
         match write.queue_finish {
-            Some(finish) => self.queue.remove_write(tag, finish),
-            None => self.window.remove_write(write.get_bytes()),
+            Some(finish) => self.queue.remove_write(tag, write.is_bulk, finish),
+            None => {
+                self.window.remove_write(write.get_bytes());
+                self.bulk_window
+                    .remove_write(write.get_bytes(), write.is_bulk);
+            }
         }
         let connection = self.connections.get_mut(write.origin.connection_id);
         connection.writes.remove(write.origin.device_tag);
@@ -339,6 +355,7 @@ impl Write {
             shared: None,
             class: BudgetClass::Data,
             is_low_volume: false,
+            is_bulk: false,
             is_borrowing: false,
             queue_finish: None,
             started_at: now,

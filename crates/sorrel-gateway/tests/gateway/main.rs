@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_input;
+mod bulk_writes;
 mod distances;
 mod harness;
 mod input;

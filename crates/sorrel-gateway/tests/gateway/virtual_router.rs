@@ -25,6 +25,9 @@ pub struct VirtualRouter {
     pub request_counts: Vec<usize>,
     /// The time that a request takes besides the round trip to its node.
     pub service_time: Duration,
+    /// The nodes share one queue of writes, which drains at this rate.
+    pub bytes_per_s: f64,
+    busy_until: Instant,
     metrics: Arc<Metrics>,
     round_trips: Vec<Duration>,
     answers: BTreeMap<Instant, Vec<(NodeId, NodeLinkFrame)>>,
@@ -49,6 +52,8 @@ impl VirtualRouter {
             now,
             request_counts: vec![0; round_trips.len()],
             service_time: Duration::ZERO,
+            bytes_per_s: f64::INFINITY,
+            busy_until: now,
             metrics,
             round_trips,
             answers: BTreeMap::new(),
@@ -112,6 +117,9 @@ impl VirtualRouter {
                 let (delay, answer) = match frame.unwrap() {
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
                     GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
+                        let work_s = codec::get_encoded_size(&body) as f64 / self.bytes_per_s;
+                        self.busy_until =
+                            self.busy_until.max(self.now) + Duration::from_secs_f64(work_s);
                         let body = match body {
                             UpstreamBody::Write(..) | UpstreamBody::SharedWrite(..) => {
                                 create_response(1)
@@ -121,7 +129,10 @@ impl VirtualRouter {
                         };
                         self.request_counts[index] += 1;
                         let answer = NodeLinkFrame::Forward(DownstreamFrame { tag, body });
-                        (*round_trip + self.service_time, answer)
+                        (
+                            self.busy_until - self.now + *round_trip + self.service_time,
+                            answer,
+                        )
                     }
                 };
                 let answers = self.answers.entry(self.now + delay).or_default();

@@ -1,0 +1,134 @@
+//! Limits the *bulk* writes that one worker has open at the nodes, so that they do not delay the others.
+//!
+//! The [write window](crate::write_window) lets the nodes' queue grow to 60 ms, which keeps them busy
+//! but is several times the latency of a quiet relay. This one keeps the latency near its usual value,
+//! and only heavy senders wait for it (`journal/busy-neighbors.md`).
+
+use std::time::{Duration, Instant};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// The limit applies for this long after a write of a light sender. Otherwise nobody gains by it.
+const PROTECTION_PERIOD: Duration = Duration::from_secs(5);
+
+/// An interval is congested if its mean latency is this many times the usual one.
+const CONGESTED_LATENCY_FACTOR: f64 = 1.3;
+
+const DECREASE_FACTOR: f64 = 0.7;
+const INCREASE_FACTOR: f64 = 1.1;
+
+/// The weights of an interval in the usual latency. A rise may be the bulk writes of other gateways.
+const RISE_WEIGHT: f64 = 1.0 / 64.0;
+const FALL_WEIGHT: f64 = 1.0 / 16.0;
+
+/// Bulk writes may always have this many times the open bytes of the others. If those alone load the
+/// nodes, a lower limit would starve the heavy senders for little gain.
+const MIN_BULK_RATIO: usize = 2;
+
+pub(crate) struct BulkWindow {
+    open_bytes: usize,
+    other_open_bytes: usize,
+    limit_bytes: usize,
+    min_limit_bytes: usize,
+    protected_until: Instant,
+    /// The mean latency of the intervals in which the window was never full.
+    usual_latency_s: Option<f64>,
+    interval: Interval,
+}
+
+struct Interval {
+    started_at: Instant,
+    answered_count: u32,
+    latency_sum: Duration,
+    /// The open bulk writes have reached the limit, whether or not it applied.
+    was_full: bool,
+}
+
+impl BulkWindow {
+    pub fn new(min_limit_bytes: usize, now: Instant) -> Self {
+        Self {
+            open_bytes: 0,
+            other_open_bytes: 0,
+            limit_bytes: min_limit_bytes,
+            min_limit_bytes,
+            protected_until: now,
+            usual_latency_s: None,
+            interval: Interval::start(now),
+        }
+    }
+
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.has_reached_limit() && now < self.protected_until
+    }
+
+    /// Records that a light sender has a write.
+    pub fn start_protection(&mut self, now: Instant) {
+        self.protected_until = now + PROTECTION_PERIOD;
+    }
+
+    pub fn add_write(&mut self, write_bytes: usize, is_bulk: bool) {
+        *self.get_open_bytes_mut(is_bulk) += write_bytes;
+        self.interval.was_full |= self.has_reached_limit();
+    }
+
+    pub fn remove_write(&mut self, write_bytes: usize, is_bulk: bool) {
+        *self.get_open_bytes_mut(is_bulk) -= write_bytes;
+    }
+
+    /// Records the time that the nodes took for a write of any kind.
+    pub fn record_response(&mut self, latency: Duration) {
+        self.interval.answered_count += 1;
+        self.interval.latency_sum += latency;
+    }
+
+    /// Updates the limit if an interval has ended.
+    pub fn update_limit(&mut self, now: Instant) {
+        // An interval covers a round trip, or it would not show the effect of the last update.
+        let min_duration =
+            INTERVAL.max(Duration::from_secs_f64(self.usual_latency_s.unwrap_or(0.0)));
+        if now - self.interval.started_at < min_duration || self.interval.answered_count == 0 {
+            return;
+        }
+        let interval = std::mem::replace(&mut self.interval, Interval::start(now));
+        self.interval.was_full = self.has_reached_limit();
+        let latency_s = interval.latency_sum.as_secs_f64() / f64::from(interval.answered_count);
+        let usual_s = self.usual_latency_s.get_or_insert(latency_s);
+        let factor = if latency_s < *usual_s {
+            *usual_s += (latency_s - *usual_s) * FALL_WEIGHT;
+            INCREASE_FACTOR
+        } else if !interval.was_full {
+            *usual_s += (latency_s - *usual_s) * RISE_WEIGHT;
+            1.0
+        } else if latency_s < *usual_s * CONGESTED_LATENCY_FACTOR {
+            INCREASE_FACTOR
+        } else {
+            DECREASE_FACTOR
+        };
+        if interval.was_full {
+            self.limit_bytes =
+                ((self.limit_bytes as f64 * factor) as usize).max(self.min_limit_bytes);
+        }
+    }
+
+    fn has_reached_limit(&self) -> bool {
+        self.open_bytes >= self.limit_bytes.max(MIN_BULK_RATIO * self.other_open_bytes)
+    }
+
+    fn get_open_bytes_mut(&mut self, is_bulk: bool) -> &mut usize {
+        match is_bulk {
+            true => &mut self.open_bytes,
+            false => &mut self.other_open_bytes,
+        }
+    }
+}
+
+impl Interval {
+    fn start(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            answered_count: 0,
+            latency_sum: Duration::ZERO,
+            was_full: false,
+        }
+    }
+}

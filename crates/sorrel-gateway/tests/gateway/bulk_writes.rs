@@ -1,0 +1,62 @@
+//! Heavy senders beside a light one, in virtual time.
+
+use std::time::Duration;
+
+use sorrel_gateway::{Directive, TICK_INTERVAL};
+
+use crate::harness::*;
+use crate::virtual_router::VirtualRouter;
+
+const UPLOAD_WRITE_BYTES: usize = 64 << 10;
+const SERVICE_TIME: Duration = Duration::from_millis(40);
+
+/// Runs four uploads. Returns their share of the nodes' rate in the last 10 s, and the longest latency of
+/// a light sender in that time.
+async fn run_uploads(bytes_per_s: f64, has_light_sender: bool) -> (f64, Duration) {
+    let mut harness = VirtualRouter::start(&[0]).await;
+    (harness.service_time, harness.bytes_per_s) = (SERVICE_TIME, bytes_per_s);
+    let (light_id, upload_ids) = (harness.connect(), [(); 4].map(|()| harness.connect()));
+    let (mut sent_at, mut max_latency, mut answered_count, mut tag) = (None, Duration::ZERO, 0, 0);
+    for tick_index in 0..2_000 {
+        if tick_index == 1_000 {
+            (max_latency, answered_count) = (Duration::ZERO, 0);
+        }
+        if sent_at.is_none() && (has_light_sender || tick_index < 100) {
+            harness.send(light_id, 0, create_write(0, 1_000));
+            sent_at = Some(harness.now);
+        }
+        for id in upload_ids.into_iter().filter(|_| tick_index >= 100) {
+            answered_count += harness.take_frames(id).len();
+            while let Directive::Read = harness.poll_directive(id) {
+                tag += 1;
+                harness.send(id, tag, create_write(0, UPLOAD_WRITE_BYTES));
+            }
+        }
+        harness.run_ticks(1);
+        if !harness.take_frames(light_id).is_empty() {
+            max_latency = max_latency.max(harness.now - sent_at.take().unwrap());
+        }
+    }
+    let duration_s = (1_000 * TICK_INTERVAL).as_secs_f64();
+    (
+        (answered_count * UPLOAD_WRITE_BYTES) as f64 / duration_s / bytes_per_s,
+        max_latency,
+    )
+}
+
+#[tokio::test]
+async fn uploads_at_most_double_the_latency_of_a_light_sender() {
+    for bytes_per_s in [20e6, 80e6] {
+        let (share, max_latency) = run_uploads(bytes_per_s, true).await;
+        assert!(
+            share > 0.7 && max_latency <= 2 * SERVICE_TIME,
+            "share={share} max_latency={max_latency:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn uploads_take_the_whole_rate_without_a_light_sender() {
+    let (share, _) = run_uploads(80e6, false).await;
+    assert!(share > 0.97, "share={share}");
+}
