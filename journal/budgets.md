@@ -4,6 +4,10 @@ All devices share one access token, and the relay drops nothing. On 0.1.0 one co
 It could compute a mailbox's shard, so 8% of the capacity had a quarter of the dormant devices' mailboxes refused. Releases of absent
 cells stored 10 million tombstones in 23 s, and acks, tokens and sealing reads stored permanent records outside every limit.
 
+The issuer signs with AWS-LC's raw RSA operation, because the `rsa` crate has an open timing advisory (RUSTSEC-2023-0071) and anyone can time an
+issuer. That takes three unsafe calls; the `openssl` crate has a safe wrapper, but brings a second binding generator or library into every phone build.
+`rsa` still generates and parses keys, and blinds on devices, where no remote party chooses the input.
+
 ## The shard
 
 | Option | Result |

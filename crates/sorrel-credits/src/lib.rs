@@ -5,6 +5,8 @@
 
 mod batch;
 #[cfg(not(target_family = "wasm"))]
+mod blind_signer;
+#[cfg(not(target_family = "wasm"))]
 mod issuer;
 #[cfg(not(target_family = "wasm"))]
 mod verifier;

@@ -82,6 +82,16 @@ fn names_what_is_wrong_with_a_key_a_request_or_a_response() {
         issuer.sign_request(&request[..request_bytes], 1),
         Err(TokenError::MalformedRequest { request_bytes })
     );
+    // Another token type, and a message that exceeds the modulus.
+    for (range, byte) in [(1..2, 1), (3..REQUEST_BYTES, 0xff)] {
+        let mut changed = request.clone();
+        changed[range].fill(byte);
+        let request_bytes = changed.len();
+        assert_eq!(
+            issuer.sign_request(&changed, 1),
+            Err(TokenError::MalformedRequest { request_bytes })
+        );
+    }
     let other_response = issuer.sign_request(&request, 1).unwrap();
     for response in [&other_response[..], b"403 Forbidden"] {
         let (batch, _) = TokenBatch::blind(&key.public_key, 1).unwrap();
