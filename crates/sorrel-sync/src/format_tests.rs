@@ -328,14 +328,23 @@ fn decodes_version_4_values() {
 }
 
 #[test]
+fn decodes_tagged_statuses() {
+    let encoding = sorrel_fixtures::Encoding {
+        encode: message::Status::encode,
+        decode: message::Status::decode,
+    };
+    Fixtures::new("device-messages", 3).assert_encoded_samples("status.txt", &[], &encoding);
+}
+
+#[test]
 fn decodes_version_2_messages_and_slot_values() {
     let fixtures = Fixtures::new("device-messages", 2);
     fixtures.assert_samples::<message::RecordBatch>("records.txt");
     fixtures.assert_samples::<history::Trailer>("trailer.txt");
     fixtures.assert_samples::<history::AliasTrailer>("alias-trailer.txt");
-    fixtures.assert_samples::<message::EncodedStatus>("status.txt");
+    fixtures.assert_samples::<legacy::v2::EncodedStatus>("status.txt");
     fixtures.assert_samples::<message::Report>("report.txt");
-    fixtures.assert_samples::<message::EncodedTrailer>("recovery-trailer.txt");
+    fixtures.assert_samples::<legacy::v2::EncodedTrailer>("recovery-trailer.txt");
     fixtures.assert_samples::<Vec<roster::Transition>>("transitions.txt");
     fixtures.assert_samples::<Entry>("entry.txt");
     fixtures.assert_samples::<(legacy::v1::FirstEntry, Signature)>("first-entry.txt");

@@ -64,10 +64,6 @@ impl Completeness {
         !matches!(self.stored.heads, Heads::Missing(..))
     }
 
-    pub fn has_partial_heads(&self) -> bool {
-        matches!(self.stored.heads, Heads::Partial)
-    }
-
     pub fn has_unconfirmed_heads(&self) -> bool {
         matches!(self.stored.heads, Heads::Unconfirmed(_))
     }

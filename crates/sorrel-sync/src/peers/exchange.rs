@@ -305,12 +305,8 @@ impl Exchange {
         context: &mut Context,
     ) {
         let (address, secret) = (group.get_address(peer_id), Secret(context.rng.random()));
-        let own_index = group.peers.range(..group.own_id).count();
-        let message = OutgoingMessage::new(
-            MessageKind::Status,
-            secret,
-            vec![status.encode(own_index).into()],
-        );
+        let message =
+            OutgoingMessage::new(MessageKind::Status, secret, vec![status.encode().into()]);
         let cell_count = message.keys.cell_count;
         let peer = self.get_peer_mut(peer_id);
         peer.sent_counter = status.counter;

@@ -109,7 +109,7 @@ impl PeerTable {
                     report: PeerReport::default(),
                 })
             });
-            peer.report.heads = None;
+            (peer.report.heads, peer.report.requests_heads) = (None, false);
         }
     }
 

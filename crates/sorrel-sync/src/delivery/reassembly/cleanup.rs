@@ -20,8 +20,8 @@ use crate::base::record::RecordHeader;
 use crate::base::storage::StorageResult;
 use crate::delivery::repair::Repair;
 use crate::history::{History, StoredRecord};
-use crate::message::RecordBatch;
 use crate::message::envelope::{FRAGMENT_BYTES, MessageKind};
+use crate::message::{RecordBatch, Status};
 use crate::peers::exchange::Exchange;
 use crate::roster::Roster;
 use crate::roster::group::Group;
@@ -108,9 +108,9 @@ impl Reassembly {
                         || are_records_applied(&partial, history, database)?
                 }
                 MessageKind::Status => {
-                    let counter = codec::decode_next::<u64>(&mut &*read_start(id, database)?);
+                    let counter = Status::read_counter(&read_start(id, database)?);
                     let seen_counter = inputs.exchange.get_seen_counter(sender);
-                    is_covered || counter.is_ok_and(|counter| counter < seen_counter)
+                    is_covered || counter.is_some_and(|counter| counter < seen_counter)
                 }
             };
             if is_superseded {

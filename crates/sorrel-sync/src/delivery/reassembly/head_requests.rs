@@ -1,7 +1,7 @@
 //! Asks a sender for the last record that it has signed, which bounds what its fragments belong to.
 //!
 //! A status normally names the last record that is uploaded. It names the last signed one for a peer
-//! that says it needs the heads, so this device says so until the sender has answered.
+//! that requests the heads, so this device does that until the sender has answered.
 
 use std::collections::BTreeMap;
 
@@ -65,17 +65,7 @@ impl HeadRequests {
     }
 
     /// Makes the statuses due that ask. This device has the heads.
-    ///
-    /// A peer without heads would conclude from the request that no member has them. Unless
-    /// `has_heads` is true for it, it first gets an ordinary full status, if `may_answer_with_heads` is.
-    pub fn send_requests(
-        &mut self,
-        group: &Group,
-        has_heads: impl Fn(DeviceId) -> bool,
-        may_answer_with_heads: impl Fn(DeviceId) -> bool,
-        exchange: &mut Exchange,
-        timers: &mut Timers,
-    ) {
+    pub fn send_requests(&mut self, group: &Group, exchange: &mut Exchange, timers: &mut Timers) {
         for peer_id in group.iterate_peer_ids() {
             let request = self.requests.get(&peer_id);
             if request.is_none_or(|request| request.state == RequestState::Answered)
@@ -83,14 +73,9 @@ impl HeadRequests {
             {
                 continue;
             }
-            if has_heads(peer_id) {
-                let (epoch, counter) =
-                    (group.epoch, exchange.schedule_full_status(peer_id, timers));
-                exchange.poll(peer_id, timers);
-                self.get_request_mut(peer_id).state = RequestState::Sent { epoch, counter };
-            } else if may_answer_with_heads(peer_id) && !exchange.is_polled(peer_id) {
-                exchange.request_full_status(peer_id, timers);
-            }
+            let (epoch, counter) = (group.epoch, exchange.schedule_full_status(peer_id, timers));
+            exchange.poll(peer_id, timers);
+            self.get_request_mut(peer_id).state = RequestState::Sent { epoch, counter };
         }
     }
 

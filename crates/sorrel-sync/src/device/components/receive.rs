@@ -9,6 +9,7 @@ use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
 use crate::delivery::reassembly::{CleanupInputs, FragmentGroups, insert_fragment};
 use crate::history::parse_records;
+use crate::legacy::v2;
 use crate::mailbox::reader::{Delivery, Source};
 use crate::message::envelope::{Fragment, MessageKind};
 use crate::message::{Report, Status};
@@ -123,24 +124,8 @@ impl Components {
         self.reassembly
             .delete_superseded(inputs, &mut context.database)?;
         if self.completeness.has_heads() {
-            let has_heads = |peer_id| {
-                // With partial heads, an ordinary full status says the same as a request.
-                self.completeness.has_partial_heads()
-                    || self.peers.get_inventory_epoch(peer_id) == Some(group.epoch)
-                        && !self.peers.is_without_heads(peer_id)
-            };
-            // A recovery or a confirmation may last for months, and its end is announced.
-            let can_provide_heads =
-                !self.completeness.is_recovering() && !self.completeness.has_unconfirmed_heads();
-            let may_answer_with_heads = |peer_id| {
-                self.peers.get_inventory_epoch(peer_id) != Some(group.epoch)
-                    || can_provide_heads && !self.peers.is_recovering(peer_id)
-            };
-            let requests = &mut self.reassembly.head_requests;
-            requests.send_requests(
+            (self.reassembly.head_requests).send_requests(
                 group,
-                has_heads,
-                may_answer_with_heads,
                 &mut self.exchange,
                 &mut context.timers,
             );
@@ -253,7 +238,10 @@ impl Components {
             let content = context.hooks.edit_plaintext(content);
             let parsed = match id.kind {
                 MessageKind::Status if self.import.is_excluded(id.sender) => Some(()),
-                MessageKind::Status => Status::decode(&content, |epoch| {
+                MessageKind::Status if Status::is_tagged(&content) => {
+                    Status::decode(&content).map(|status| statuses.push((id.sender, status)))
+                }
+                MessageKind::Status => v2::decode_status(&content, |epoch| {
                     (self.roster.iterate_members_of(epoch))
                         .position(|(member_id, _)| member_id == id.sender)
                 })

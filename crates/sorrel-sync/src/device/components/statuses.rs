@@ -374,11 +374,6 @@ impl Components {
         Ok(status)
     }
 
-    fn needs_heads(&self, peer_id: DeviceId, group: &Group) -> bool {
-        self.peers.get_inventory_epoch(peer_id) < Some(group.epoch)
-            || self.peers.is_without_heads(peer_id)
-    }
-
     /// Names the head of the branch `id`, and how far the other members are behind it.
     fn summarize_branch(
         &self,
@@ -393,7 +388,7 @@ impl Components {
         // A peer that needs the heads does: another copy of this storage may have sent that blob.
         // So does each peer of a backup that has kept its original's ID.
         let own_stream = (id == BranchId::first(group.own_id)
-            && !self.needs_heads(peer_id, group)
+            && !self.peers.needs_heads(peer_id, group.epoch)
             && !self.completeness.awaits_original())
         .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
@@ -446,7 +441,7 @@ impl Components {
             .roster
             .get_listing(peer_id)
             .map_or(0, |listing| listing.first_epoch);
-        let needs_heads = self.needs_heads(peer_id, group);
+        let needs_heads = self.peers.needs_heads(peer_id, group.epoch);
         // A backup of version 1, or one whose tokens are lost, keeps its original's ID and acknowledgments.
         let may_be_backup = needs_heads && self.import.is_converted()
             || (self.peers.get_holdings(peer_id)).is_some_and(|peer| peer.awaits_original);

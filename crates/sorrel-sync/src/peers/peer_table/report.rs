@@ -37,6 +37,9 @@ pub(crate) struct PeerReport {
     /// The last epoch in which it has sent an original, or a status that is not full.
     #[n(4)]
     pub partial_epoch: Option<u64>,
+    /// Its newest full status of the current epoch has asked for the queued records too.
+    #[n(5)]
+    pub requests_heads: bool,
 }
 
 /// Whether a peer knows which blobs exist.
@@ -104,7 +107,9 @@ impl PeerTable {
 
     /// Applies the `inventory` of the newest status that `peer_id` has sent in the current epoch.
     pub fn handle_full_status(&mut self, peer_id: DeviceId, inventory: &Inventory) {
-        self.get_report_mut(peer_id).heads = Some(match inventory.heads {
+        let report = self.get_report_mut(peer_id);
+        report.requests_heads = inventory.requests_heads;
+        report.heads = Some(match inventory.heads {
             HeadsState::Complete { .. } => PeerHeads::Complete,
             HeadsState::Recovering | HeadsState::Unconfirmed { .. } => PeerHeads::Recovering,
             HeadsState::Missing => PeerHeads::Missing,
@@ -117,6 +122,13 @@ impl PeerTable {
             self.get_heads(peer_id),
             Some(PeerHeads::Recovering | PeerHeads::Missing)
         )
+    }
+
+    /// Returns whether the statuses for `peer_id` in `epoch` must name every record, also the queued ones.
+    pub fn needs_heads(&self, peer_id: DeviceId, epoch: u64) -> bool {
+        self.is_without_heads(peer_id)
+            || (self.get_report(peer_id))
+                .is_none_or(|report| report.requests_heads || report.inventory_epoch < Some(epoch))
     }
 
     /// Returns whether `peer_id` will have the heads once its own peers have answered.

@@ -1,31 +1,27 @@
-//! The bytes of a [`Status`].
+//! Decodes the statuses of releases 0.2.0 and 0.3.0, which wait in mailboxes for months.
 //!
-//! Statuses of 0.2.0 and 0.3.0 wait in mailboxes for months, and postcard encodes fields by position. So
-//! the layout is that of 0.2.0, and each later field is a reserved value of an earlier one. No other
-//! module knows those values.
+//! Their fields are positional, and each one that 0.3.0 has added is a reserved value of an earlier one.
 //!
 //! | Field | Encoded as |
 //! |---|---|
 //! | [`Inventory::heads`], [`Inventory::requests_heads`] | `has_heads`, and high values of `lost_history_epoch` |
 //! | [`Inventory::recovery`] | The hash of a last entry of `unapplied`, with sequence number 0 |
-//! | [`LostHistory::cause`] | The byte after the trailer in that hash |
-//! | [`Status::is_handing_over`], `lost_seq` of a summary | A [`Lag`] for the sender itself |
+//! | [`Status::is_handing_over`], `lost_seq` of a summary | A lag for the sender itself |
 //! | [`ShareRequest::ResidueCheck`] | An empty range |
-//! | [`Inventory::predecessors`] | A list after the last field, unless it is empty |
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::notifier::WakeTicket;
 
-use super::{
-    HeadsState, Inventory, Lag, LostHistory, RecordRange, RecoveryTrailer, RepairAnswer,
-    RepairRequest, Report, ShareBatch, ShareRequest, Status,
-};
 use crate::base::identity::{DeviceId, PublicIdentity};
-use crate::base::record::{Position, RecordId};
+use crate::base::record::RecordId;
 use crate::message::LinkSummary;
 use crate::message::LossCause;
+use crate::message::{
+    HeadsState, Inventory, LostHistory, RecoveryTrailer, RepairAnswer, RepairRequest, Report,
+    ShareBatch, ShareRequest, Status,
+};
 
 // Values of `lost_history_epoch` without `has_heads`.
 const UNCONFIRMED: u64 = 1 << 63;
@@ -60,7 +56,7 @@ struct EncodedInventory {
     wake_ticket: Option<WakeTicket>,
 }
 
-/// It takes at most 24 of the 32 bytes of a hash. A [`LossCause`] follows, where 0.3.0 has left a zero.
+/// It takes at most 24 of the 32 bytes of a hash.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedTrailer {
     generation: Option<LossGeneration>,
@@ -69,101 +65,31 @@ pub(crate) struct EncodedTrailer {
     is_forked: bool,
 }
 
-impl Status {
-    /// `sender_index` is the index of this device among the members of the report's epoch.
-    pub fn encode(&self, sender_index: usize) -> Vec<u8> {
-        let mut status = self.clone();
-        insert_sender_lags(&mut status.report, sender_index, status.is_handing_over);
-        let mut bytes = codec::encode(&EncodedStatus {
-            counter: status.counter,
-            is_poll: status.is_poll,
-            is_listening: status.is_listening,
-            report: status.report,
-            inventory: status.inventory.map(encode_inventory),
-            link: status.link,
-            repair_request: status.repair_request,
-            repair_answer: status.repair_answer,
-            share_request: status.share_request,
-            shares: status.shares,
-        });
-        if let Some(inventory) = &self.inventory
-            && !inventory.predecessors.is_empty()
-        {
-            bytes.extend(codec::encode(&inventory.predecessors));
-        }
-        bytes
-    }
-
-    /// `find_sender_index` returns the index of the sender among the members of an epoch.
-    pub fn decode(
-        mut bytes: &[u8],
-        find_sender_index: impl FnOnce(u64) -> Option<usize>,
-    ) -> Option<Self> {
-        let mut status: EncodedStatus = codec::decode_next(&mut bytes).ok()?;
-        let mut inventory = status.inventory.map(decode_inventory);
-        if !bytes.is_empty() {
-            inventory.as_mut()?.predecessors = codec::decode(bytes).ok()?;
-        }
-        let is_handing_over = find_sender_index(status.report.epoch)
-            .is_some_and(|index| take_sender_lags(&mut status.report, index));
-        Some(Self {
-            counter: status.counter,
-            is_poll: status.is_poll,
-            is_listening: status.is_listening,
-            is_handing_over,
-            report: status.report,
-            inventory,
-            link: status.link,
-            repair_request: status.repair_request,
-            repair_answer: status.repair_answer,
-            share_request: status.share_request,
-            shares: status.shares,
-        })
-    }
+/// `find_sender_index` returns the index of the sender among the members of an epoch.
+pub(crate) fn decode_status(
+    bytes: &[u8],
+    find_sender_index: impl FnOnce(u64) -> Option<usize>,
+) -> Option<Status> {
+    let mut status: EncodedStatus = codec::decode(bytes).ok()?;
+    let is_handing_over = find_sender_index(status.report.epoch)
+        .is_some_and(|index| take_sender_lags(&mut status.report, index));
+    Some(Status {
+        counter: status.counter,
+        is_poll: status.is_poll,
+        is_listening: status.is_listening,
+        is_handing_over,
+        report: status.report,
+        inventory: status.inventory.map(decode_inventory),
+        link: status.link,
+        repair_request: status.repair_request,
+        repair_answer: status.repair_answer,
+        share_request: status.share_request,
+        shares: status.shares,
+    })
 }
 
-impl From<ShareRequest> for RecordRange {
-    fn from(request: ShareRequest) -> Self {
-        match request {
-            ShareRequest::Shares(range) => range,
-            ShareRequest::ResidueCheck(head) => Self {
-                author: head.author,
-                after_seq: head.position.seq,
-                last: head.position,
-            },
-        }
-    }
-}
-
-impl From<RecordRange> for ShareRequest {
-    fn from(range: RecordRange) -> Self {
-        match range.after_seq == range.last.seq {
-            true => Self::ResidueCheck(range.get_last_id()),
-            false => Self::Shares(range),
-        }
-    }
-}
-
-/// The sender's acknowledged watermark is `lost_seq`. Its released one is the head with
-/// `is_handing_over`, and otherwise 0.
-fn insert_sender_lags(report: &mut Report, sender_index: usize, is_handing_over: bool) {
-    for summary in &mut report.summaries {
-        let seq = summary.head.position.seq;
-        if let Some(lags) = &mut summary.lags
-            && (summary.lost_seq > 0 || is_handing_over)
-        {
-            let lag = Lag {
-                member_index: sender_index,
-                unacknowledged_count: seq - summary.lost_seq,
-                unreleased_count: if is_handing_over { 0 } else { seq },
-            };
-            let index = lags.partition_point(|lag| lag.member_index < sender_index);
-            lags.insert(index, lag);
-        }
-    }
-}
-
-/// Inverts [`insert_sender_lags`], and returns `is_handing_over`.
+/// Returns `is_handing_over`. The sender's acknowledged watermark is `lost_seq`. Its released one is the head
+/// if it hands over, and otherwise 0.
 fn take_sender_lags(report: &mut Report, sender_index: usize) -> bool {
     let mut is_handing_over = false;
     for summary in &mut report.summaries {
@@ -178,37 +104,9 @@ fn take_sender_lags(report: &mut Report, sender_index: usize) -> bool {
     is_handing_over
 }
 
-fn encode_inventory(mut inventory: Inventory) -> EncodedInventory {
-    let mut cause = LossCause::Unrecorded;
-    let (has_heads, lost_history_epoch) = match inventory.heads {
-        HeadsState::Complete { lost_history } if !inventory.requests_heads => {
-            cause = lost_history.map_or(cause, |lost| lost.cause);
-            (true, lost_history.map(|lost| lost.epoch))
-        }
-        HeadsState::Complete { .. } | HeadsState::Missing => (false, None),
-        HeadsState::Recovering => (false, Some(RECOVERING)),
-        HeadsState::Unconfirmed { is_direct: true } => (false, Some(UNCONFIRMED_DIRECT)),
-        HeadsState::Unconfirmed { is_direct: false } => (false, Some(UNCONFIRMED)),
-    };
-    (inventory.unapplied).extend(
-        inventory
-            .recovery
-            .map(|trailer| encode_trailer(trailer, cause)),
-    );
-    EncodedInventory {
-        has_heads,
-        lost_history_epoch,
-        copied_ids: inventory.copied_ids,
-        unapplied: inventory.unapplied,
-        former_public_identities: inventory.former_public_identities,
-        wake_ticket: inventory.wake_ticket,
-    }
-}
-
 fn decode_inventory(mut inventory: EncodedInventory) -> Inventory {
     let trailer_id = inventory.unapplied.pop_if(|id| id.position.seq == 0);
-    let (recovery, cause) = trailer_id.and_then(decode_trailer).unzip();
-    let cause = cause.unwrap_or(LossCause::Unrecorded);
+    let (recovery, cause) = (trailer_id.and_then(decode_trailer), LossCause::Unrecorded);
     let heads = match (inventory.has_heads, inventory.lost_history_epoch) {
         (true, epoch) => HeadsState::Complete {
             lost_history: epoch.map(|epoch| LostHistory { epoch, cause }),
@@ -231,34 +129,21 @@ fn decode_inventory(mut inventory: EncodedInventory) -> Inventory {
     }
 }
 
-fn encode_trailer(trailer: RecoveryTrailer, cause: LossCause) -> RecordId {
-    let encoded = EncodedTrailer {
-        generation: trailer.generation,
-        restore_id: trailer.has_copy.then_some(0),
-        awaits_original: trailer.awaits_original,
-        is_forked: trailer.is_forked,
-    };
-    let (author, mut position) = (DeviceId([0; 16]), Position::default());
-    codec::encode_to_slice(&(encoded, cause), &mut position.hash.0);
-    RecordId { author, position }
-}
-
-fn decode_trailer(id: RecordId) -> Option<(RecoveryTrailer, LossCause)> {
-    let (trailer, cause): (EncodedTrailer, _) =
-        codec::decode_next(&mut &id.position.hash.0[..]).ok()?;
-    let trailer = RecoveryTrailer {
+fn decode_trailer(id: RecordId) -> Option<RecoveryTrailer> {
+    let trailer: EncodedTrailer = codec::decode_next(&mut &id.position.hash.0[..]).ok()?;
+    Some(RecoveryTrailer {
         generation: trailer.generation,
         has_copy: trailer.restore_id.is_some(),
         awaits_original: trailer.awaits_original,
         is_forked: trailer.is_forked,
-    };
-    Some((trailer, cause))
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::BranchSummary;
+    use crate::base::record::Position;
+    use crate::message::{BranchSummary, Lag};
 
     const SENDER_INDEX: usize = 1;
 
@@ -272,7 +157,7 @@ mod tests {
         RecordId { author, position }
     }
 
-    /// Decodes a full status with the head 10, and requires that it encodes to the same bytes.
+    /// Decodes a full status with the head 10.
     fn decode_fields(
         (has_heads, lost_history_epoch): (bool, Option<u64>),
         unapplied: &[RecordId],
@@ -309,9 +194,8 @@ mod tests {
             share_request: None,
             shares: None,
         });
-        let status = Status::decode(&bytes, |_| Some(SENDER_INDEX)).unwrap();
-        assert_eq!(status.encode(SENDER_INDEX), bytes);
-        status
+        assert!(!Status::is_tagged(&bytes));
+        decode_status(&bytes, |_| Some(SENDER_INDEX)).unwrap()
     }
 
     #[test]
@@ -335,21 +219,6 @@ mod tests {
         ] {
             let inventory = decode_fields(fields, &[], &[]).inventory.unwrap();
             assert_eq!(inventory.heads, expected_state);
-        }
-    }
-
-    #[test]
-    fn decodes_the_cause_of_lost_history_from_the_byte_after_the_trailer() {
-        for (byte, cause) in [(0, LossCause::Unrecorded), (1, LossCause::RelayDataLoss)] {
-            let trailer_id = create_id(0, 0, &[0, 0, 0, 0, byte]);
-
-            let status = decode_fields((true, Some(7)), &[trailer_id], &[]);
-
-            let lost_history = Some(LostHistory { epoch: 7, cause });
-            assert_eq!(
-                status.inventory.unwrap().heads,
-                HeadsState::Complete { lost_history }
-            );
         }
     }
 
