@@ -8,7 +8,7 @@
 
 **Fix.** The backup can compute both. It signs the old salt, and adds the new one to the record's trailer as a signed *alias*, which holders store and forward. Recipients index the record by that.
 
-**Cost.** 83 bytes in the messages of those few records. A device stores at most 4,096 aliases per author, and later records from before that drain have none.
+**Cost.** 83 bytes in the messages of those few records. A device keeps each alias in its own entry, and in memory. The first fix kept at most 4,096 per author in one value, so later repetitions were still `Blob` entries.
 Such a message has its own cell IDs, because an original on 0.3.0 may have uploaded the same record in fewer cells. A holder that got the record from that original cannot release the backup's cells.
 
 **Test.** `test_old_backup_repeats_keys_that_its_original_used_after_the_upgrade`.

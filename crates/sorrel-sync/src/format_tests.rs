@@ -137,6 +137,7 @@ const ALL_TABLES: &[Table] = {
         StatedSeqs,
         FirstBlob,
         Peer,
+        Alias,
     ]
 };
 
@@ -279,6 +280,7 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
         Table::FirstBlob => Fixtures::assert_samples::<Vec<BlobId>>,
         Table::Peer => assert_tagged_samples::<peers::peer_table::PeerRecord>,
+        Table::Alias => Fixtures::assert_samples::<(RecordId, history::Alias)>,
         Table::SendKey => Fixtures::assert_samples::<BlobId>,
         Table::Partial => Fixtures::assert_samples::<delivery::reassembly::Partial>,
         Table::Fragment => Fixtures::assert_samples::<Fragments>,
@@ -463,6 +465,41 @@ fn derives_version_4_salts_of_keyed_blobs() {
             ("after it", &directory_salt),
         ],
     );
+}
+
+/// The original signs with the directory's salts, and its backup with those of version 3 and aliases.
+#[test]
+fn recognizes_every_repeated_key_of_an_offline_version_3_backup() {
+    const BLOB_COUNT: usize = 4100;
+    let (mut relay, [entries, ..]) = load_stopped_group(3);
+    let storage = SharedStorage::from_entries(entries);
+    let mut backup = relay.open_device(&storage).unwrap();
+    for index in 0..BLOB_COUNT {
+        backup
+            .device
+            .send(Some(&index.to_string()), "blob".into())
+            .unwrap();
+    }
+    backup.commit();
+    let list_hash_keys = |entries: Entries| {
+        let keys = entries.into_iter().map(|(key, _)| key);
+        BTreeSet::from_iter(keys.filter(|key| key[0] == Table::FirstBlob as u8))
+    };
+    let (mut relay, [entries, ..]) = load_stopped_group(3);
+    let mut original = (relay.open_device(&SharedStorage::from_entries(entries))).unwrap();
+    relay.run_devices(&mut [&mut original]);
+    for index in 0..BLOB_COUNT {
+        original
+            .device
+            .send(Some(&index.to_string()), "blob".into())
+            .unwrap();
+    }
+    original.commit();
+
+    let [backup_keys, original_keys] =
+        [&backup, &original].map(|process| list_hash_keys(list_entries(process)));
+
+    assert_eq!(backup_keys.intersection(&original_keys).count(), BLOB_COUNT);
 }
 
 #[test]

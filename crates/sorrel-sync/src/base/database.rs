@@ -59,6 +59,8 @@ pub(crate) enum Table {
     FirstBlob = 41,
     /// Device ID: the record of that peer.
     Peer = 51,
+    /// Record ID: that ID, and the alias of the record.
+    Alias = 52,
     // Only until a device of version 1 has drained its old mailboxes.
     /// Arrival index: a cell.
     ImportedCell = 14,

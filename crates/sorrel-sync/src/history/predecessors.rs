@@ -48,7 +48,7 @@ impl History {
         let entries = (records.iter().enumerate())
             .filter_map(|(index, record)| Some((index, *self.predecessors.get(&record.id)?)));
         let aliases = (records.iter().enumerate())
-            .filter_map(|(index, record)| Some((index, *self.keys.aliases.get(&record.id)?)));
+            .filter_map(|(index, record)| Some((index, self.aliases.get_alias(record.id)?)));
         match (
             Trailer::from_iter(entries),
             AliasTrailer::from_iter(aliases),
