@@ -5,6 +5,21 @@
 //! 3. The members agree on the first epoch, in a slot that derives from the group's first entry. Each
 //!    then proposes its own roster's differences from the winner's as ordinary changes. A removed device
 //!    leaves a notice instead.
+//!
+//! Two members confirm each other's heads if each has had a status of version 1 from all earlier members that have not answered,
+//! and one of the two is in the file that version 1 last opened.
+//!
+//! | Case | What a device does |
+//! |---|---|
+//! | Another member has won. | It *endorses* that entry, by proposing the same epoch 0 in the next free slot. If a member that knows the winner to be removed has started another log there, it follows that one. |
+//! | Its roster differs from the winner's. | It proposes the differences before it sends. It adds no device if the entry's list of at most 64 removed devices is full, and reserves the link codes of the removed devices that the list lacks. |
+//! | The winner does not know it. | It stores its signed additions in a slot. Until another device of version 1 has answered, an imported member reads those slots after each drain. It adds the device, unless it knows that one of the adders was removed, and its heads are unconfirmed again. |
+//! | It knows that the winner was removed. | It removes from the winner's log each device that it does not count as a member, and accepts no blob from those. It then proposes the same epoch 0 in the next slot, so members that have missed the removal are in the same log. |
+//! | The removed winner does not know it. | It waits to be added if a member has endorsed that entry. It also waits if the entry lists a member, and one that it lacks has signed a *join notice* and has a welcome. Otherwise it starts another log, and reports `upgrade_conflict`. |
+//! | The removed winner has removed it or another member, or another epoch 0 wins the next slot. | It leaves the winner's log and reports `upgrade_conflict`. Members in that log must be linked again. |
+//! | A member of version 1 has never answered, and no entry has removed it. | After each drain it reads the next free slot. If a member that knows the winner to be removed has started another log there, it reports `upgrade_conflict` and `forked`. |
+//! | It knows that it was removed. | It signs a notice in a slot. Members read the notices of peers that have never answered, after each drain and with each probe, and remove the signers. |
+//! | It recovers from relay data loss. | After its log, it repeats a signed welcome for each member of epoch 0. A device that upgrades later follows that. If one has started another epoch 0 meanwhile, both logs are `forked`. |
 
 mod addition_check;
 mod agreement;
