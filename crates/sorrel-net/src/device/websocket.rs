@@ -1,7 +1,7 @@
 //! The WebSocket frames of a server (RFC 6455, section 5), without I/O.
 //!
-//! The libraries read into a buffer of each connection. Here, removing the mask is the only copy, and an
-//! idle connection has no buffer.
+//! The libraries read into a buffer of each connection. Here a payload is copied once, into its
+//! message, and an idle connection has no buffer.
 
 use bytes::Buf;
 use sorrel_wire::frame::MAX_MESSAGE_BYTES;
@@ -198,21 +198,15 @@ pub(super) fn encode_close_frame(code: u16, reason: &str) -> Vec<u8> {
     )
 }
 
+/// The loop over words compiles to vector instructions, also without link-time optimization.
 fn append_unmasked(output: &mut Vec<u8>, input: &[u8], mask: [u8; MASK_BYTES]) {
-    const BLOCK_BYTES: usize = 64;
-    let block_mask: [u8; BLOCK_BYTES] = std::array::from_fn(|index| mask[index % MASK_BYTES]);
-    let (blocks, remainder) = input.as_chunks::<BLOCK_BYTES>();
-    for block in blocks {
-        let block: [u8; BLOCK_BYTES] =
-            std::array::from_fn(|index| block[index] ^ block_mask[index]);
-        output.extend_from_slice(&block);
+    let offset = output.len();
+    output.extend_from_slice(input);
+    let (words, remainder) = output[offset..].as_chunks_mut::<MASK_BYTES>();
+    for word in words {
+        *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
     }
-    output.extend(
-        remainder
-            .iter()
-            .zip(block_mask)
-            .map(|(byte, mask)| byte ^ mask),
-    );
+    (remainder.iter_mut().zip(mask)).for_each(|(byte, mask)| *byte ^= mask);
 }
 
 #[cfg(test)]
