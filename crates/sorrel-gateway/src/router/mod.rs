@@ -334,6 +334,7 @@ impl Router {
             self.check_write_timeouts(now);
         }
         self.window.update_limit(now);
+        self.nodes.active_width.has_overload |= self.is_overloaded();
         self.bulk_window.update_limit(now);
         self.dispatch_queued_writes(now);
         self.advance_notifier_requests(now);
@@ -392,7 +393,10 @@ impl Router {
                 }
             }
             NodeLinkFrame::Pong => self.nodes.get_mut(node_id).round_trip.record_pong(now),
-            NodeLinkFrame::Lagging => self.nodes.get_mut(node_id).record_lag(now),
+            NodeLinkFrame::Lagging => {
+                self.nodes.get_mut(node_id).record_lag(now);
+                self.nodes.active_width.has_overload = true;
+            }
         }
     }
 

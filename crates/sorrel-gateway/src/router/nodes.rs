@@ -9,6 +9,7 @@ use sorrel_wire::channel::ChannelHeader;
 use sorrel_wire::frame::{Failure, GatewayLinkFrame, NodeId, Tag, UpstreamBody, UpstreamFrame};
 
 use super::OVERLOADED;
+use super::aperture::ActiveWidth;
 use super::link_queue::LinkQueue;
 use super::rebalancing::Displaced;
 use crate::config::{Aperture, Timeouts};
@@ -41,6 +42,7 @@ pub(super) struct NodeTable {
     /// The longest time that a request may spend in the network.
     network_delay: Duration,
     aperture: Aperture,
+    pub active_width: ActiveWidth,
     metrics: Arc<Metrics>,
 }
 
@@ -70,6 +72,7 @@ impl NodeTable {
             near_indexes: Vec::new(),
             network_delay: Duration::ZERO,
             aperture,
+            active_width: ActiveWidth::new(aperture),
             metrics,
         }
     }
@@ -188,7 +191,7 @@ impl NodeTable {
 
     /// Returns the node for `channel` while all nodes are ready.
     pub fn find_first_choice(&self, channel: &ChannelHeader) -> Option<NodeId> {
-        let index = self.rank_nodes(channel).next()?;
+        let index = self.rank_nodes(channel, self.nodes.len()).next()?;
         Some(self.nodes[index].id)
     }
 
@@ -199,14 +202,16 @@ impl NodeTable {
         self.nodes.iter().any(is_blocking) && self.nodes.iter().any(is_responsive)
     }
 
-    /// Returns the best node for `channel` that is not `excluded` and no worse than `worst`.
+    /// Returns the best node for `channel` that is not `excluded` and no worse than `worst`. The first
+    /// choice is among `width` nodes of the aperture.
     pub fn choose_for_channel(
         &self,
         channel: &ChannelHeader,
+        width: usize,
         excluded: &[NodeId],
         worst: Liveness,
     ) -> Option<NodeId> {
-        let indexes = self.rank_nodes(channel);
+        let indexes = self.rank_nodes(channel, width);
         choose_node(indexes.map(|index| &self.nodes[index]), excluded, worst)
     }
 
@@ -239,6 +244,7 @@ impl NodeTable {
         }
         self.avoid_slow_nodes(now, timeouts.slow);
         self.update_distances(timeouts.distant);
+        self.active_width.handle_tick(node_count, now);
         // If half of the nodes are silent, the cause is shared, and moving devices adds only load.
         let count_nodes = |liveness| {
             let nodes = self.nodes.iter();
@@ -266,12 +272,13 @@ impl NodeTable {
     }
 
     /// Returns the indexes of all nodes, the near ones first and then once more.
-    fn rank_nodes(&self, channel: &ChannelHeader) -> impl Iterator<Item = usize> {
-        let near_ranks = rank_indexes(self.aperture, channel, self.near_indexes.len());
+    fn rank_nodes(&self, channel: &ChannelHeader, width: usize) -> impl Iterator<Item = usize> {
+        let near_ranks = rank_indexes(self.aperture, channel, self.near_indexes.len(), width);
         (near_ranks.map(|rank| self.near_indexes[rank])).chain(rank_indexes(
             self.aperture,
             channel,
             self.nodes.len(),
+            width,
         ))
     }
 
@@ -475,11 +482,12 @@ fn rank_indexes(
     aperture: Aperture,
     channel: &ChannelHeader,
     node_count: usize,
+    width: usize,
 ) -> impl Iterator<Item = usize> {
     // The encapsulated key is a fresh public key, so its bytes serve as the hash.
     let words = channel.encapsulated_key.as_chunks().0;
     let [hash, offset] = [words[0], words[1]].map(u32::from_le_bytes);
-    let first = aperture.select_index(hash, node_count.max(1));
+    let first = aperture.select_active_index(hash, node_count.max(1), width);
     (0..node_count).map(move |rank| match rank {
         0 => first,
         _ => (first + 1 + (offset as usize + rank) % (node_count - 1)) % node_count,
@@ -536,9 +544,13 @@ mod tests {
     fn ranks_every_node_once() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for node_count in 0..40 {
-            let mut indexes: Vec<_> =
-                rank_indexes(Aperture::default(), &generate_channel(&mut rng), node_count)
-                    .collect();
+            let mut indexes: Vec<_> = rank_indexes(
+                Aperture::default(),
+                &generate_channel(&mut rng),
+                node_count,
+                2,
+            )
+            .collect();
             indexes.sort();
             assert_eq!(indexes, Vec::from_iter(0..node_count));
         }
@@ -549,7 +561,7 @@ mod tests {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
         let mut pair_counts = std::collections::BTreeMap::new();
         for _ in 0..20_000 {
-            let pair: Vec<_> = rank_indexes(Aperture::default(), &generate_channel(&mut rng), 5)
+            let pair: Vec<_> = rank_indexes(Aperture::default(), &generate_channel(&mut rng), 5, 2)
                 .take(2)
                 .collect();
             *pair_counts.entry(pair).or_insert(0) += 1;

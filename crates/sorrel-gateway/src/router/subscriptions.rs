@@ -218,9 +218,12 @@ impl Router {
         });
         let node_id = match replicas {
             [] if ready_home_id.is_some() => ready_home_id,
-            [] => self
-                .nodes
-                .choose_for_channel(&request.channel, excluded, Liveness::Unresponsive),
+            [] => self.nodes.choose_for_channel(
+                &request.channel,
+                self.nodes.count_nodes(),
+                excluded,
+                Liveness::Unresponsive,
+            ),
             _ => self.nodes.choose_from(replicas, excluded),
         };
         let node_id = node_id.ok_or(Failure::Unavailable)?;

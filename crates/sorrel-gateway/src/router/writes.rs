@@ -85,6 +85,7 @@ impl Router {
     pub(super) fn dispatch_write(&mut self, tag: Tag, now: Instant) {
         let write = self.writes.get_mut(&tag).expect("the write is open");
         (write.queue_finish, write.dispatched_at) = (None, now);
+        self.nodes.active_width.write_count += 1;
         self.window.add_write(write.get_bytes());
         self.bulk_window.add_write(write.get_bytes(), write.is_bulk);
         (self.retry_budget).deposit(write.get_bytes() as f64 * RETRY_RATIO);
@@ -133,6 +134,7 @@ impl Router {
                 }
                 if let Failure::Overloaded { .. } = failure {
                     self.window.record_overload(now);
+                    self.nodes.active_width.has_overload = true;
                 }
                 // Another coordinator would reach the same overloaded replicas.
                 let is_retryable = write.failure == Failure::Unavailable;
@@ -254,8 +256,14 @@ impl Router {
             // retries, or in a partition they could all miss the side that has the shard's majority.
             let drawn_id = (excluded.remaining_capacity() == 1)
                 .then(|| self.nodes.draw_responsive_node(excluded, &mut self.rng));
-            let node_id = (drawn_id.flatten())
-                .or_else(|| self.nodes.choose_for_channel(channel, excluded, worst));
+            let node_id = (drawn_id.flatten()).or_else(|| {
+                self.nodes.choose_for_channel(
+                    channel,
+                    self.nodes.active_width.get_width(),
+                    excluded,
+                    worst,
+                )
+            });
             let Some(node_id) = node_id else {
                 break;
             };
