@@ -2,7 +2,7 @@
 
 No running device is restarted, and none sends. The only action is the one that the product asks of
 the user: a forced removal of a dead member that a device is rightly waiting for, also for deferred
-blobs, or whose full mailbox cannot be evicted.
+blobs, whose full mailbox cannot be evicted, or whose unfinished upload has reached only some members.
 """
 
 from functools import partial
@@ -38,6 +38,7 @@ async def _is_converged(group: Group) -> bool:
             _find_awaited_dead_member(group, device)
             or _find_full_dead_member(group, statuses[device])
             or _find_dead_member_of_deferral(group, device)
+            or _find_dead_member_of_unsent_blobs(group, device)
         ):
             group.record_event(events.SilentMemberAbandoned(device.name, dead_id))
             await group.try_remove_member(device, dead_id, is_forced=True)
@@ -89,6 +90,15 @@ def _find_dead_member_of_deferral(group: Group, device: Device) -> str | None:
     ):
         return _select_dead_member(group, state.listed_ids or [])
     return None
+
+
+def _find_dead_member_of_unsent_blobs(group: Group, device: Device) -> str | None:
+    """No promise covers a blob before `sent`. A peer names it after the removal of its author."""
+    state = group.state.devices[device.name]
+    blobs = list_missing_blobs(group.state, state)
+    if not isinstance(device.last_drain, events.Synced) or any(blob.is_sent for blob in blobs):
+        return None
+    return _select_dead_member(group, [blob.sender_id for blob in blobs if blob.sender_id])
 
 
 def _select_dead_member(group: Group, member_ids: list[str]) -> str | None:
