@@ -95,3 +95,21 @@ fn comparison_of_large_mailboxes_visits_few_entries_per_round() {
         }
     }
 }
+
+#[test]
+fn node_with_many_shards_ends_a_lease_and_expires_tombstones_in_time() {
+    let mut cluster = Cluster::start(&build_config(3, 3, 2048), |_| {});
+    cluster.store_cells(0, MAILBOX, 0..2);
+    assert!(is_confirmed(&cluster.update(0, 0..0, 0..1)));
+    assert_eq!(cluster.get_status(0).tombstone_count, 1);
+    cluster.run_for(5 * RETENTION);
+    assert_eq!(cluster.get_status(0).tombstone_count, 0);
+    let tag = cluster.subscribe(0, MAILBOX, 10);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+
+    cluster.isolate_node(0);
+    cluster.run_for(3 * SECOND + SECOND / 5);
+
+    let failure = GatewayEvent::Failure(tag, Failure::Unavailable);
+    assert_eq!(cluster.list_events(tag).last(), Some(&failure));
+}
