@@ -73,9 +73,11 @@ impl TokenBucket {
 
     /// Returns the balance, which is negative after an overdraft.
     pub fn get_tokens(&mut self, now: Instant) -> f64 {
-        let elapsed = now.saturating_duration_since(self.updated_at);
-        self.updated_at += elapsed;
-        self.deposit(elapsed.as_secs_f64() * self.rate_per_s);
+        // A round has one time, so most calls need no arithmetic.
+        if now > self.updated_at {
+            let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+            self.deposit(elapsed.as_secs_f64() * self.rate_per_s);
+        }
         self.tokens
     }
 }
