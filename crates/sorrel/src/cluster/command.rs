@@ -78,6 +78,7 @@ async fn run_cluster(arguments: UpArguments) -> Result<()> {
     options.push_origins = arguments.push_origins;
     options.credits_file = arguments.credits_file;
     options.removes_runtime_files = false;
+    options.has_web_listeners = true;
     print_note(format_args!(
         "starting nodes={} gateways={}",
         options.node_count, options.gateway_count
@@ -87,7 +88,9 @@ async fn run_cluster(arguments: UpArguments) -> Result<()> {
         () = &mut shutdown => return Ok(()),
     };
     print_line(cluster.get_url())?;
-    print_note("ready: pass that URL as --relay, and press Ctrl-C to stop");
+    print_note(
+        "ready: pass that URL as --relay, or web_url of cluster.json to a browser, and press Ctrl-C to stop",
+    );
     while tokio::time::timeout(REAP_INTERVAL, &mut shutdown)
         .await
         .is_err()

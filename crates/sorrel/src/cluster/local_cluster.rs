@@ -13,11 +13,13 @@ use rustix::process::Signal;
 use sorrel_net::RelayUrl;
 use sorrel_net::config::create_private_directory;
 use sorrel_net::metrics::fetch_page;
+use sorrel_net::relay_url::HostPort;
 use sorrel_relay::ShardKey;
 use tokio::time::sleep;
 
 use super::files::{ignore_not_found, lock_directory};
 use super::layout::Layout;
+use super::manifest::replace_gateways;
 use super::ports::PortReservations;
 use super::process::Process;
 use super::{
@@ -36,6 +38,7 @@ pub struct LocalCluster {
     options: ClusterOptions,
     processes: BTreeMap<ProcessId, Process>,
     ports: PortReservations,
+    web_addresses: Vec<HostPort>,
     /// Absent if this is only one host's part of the cluster.
     directory_lock: Option<File>,
 }
@@ -59,11 +62,14 @@ impl LocalCluster {
             ports.reserve_again(addresses.metrics);
             processes.insert(id, Process::new(id, &layout, addresses, &options)?);
         }
+        let web_addresses =
+            local_layout::prepare_web_listeners(&layout, options.has_web_listeners, &mut ports)?;
         let mut cluster = Self {
             layout,
             options,
             processes,
             ports,
+            web_addresses,
             directory_lock: Some(directory_lock),
         };
         // Gateways start last, so that their first connection attempts succeed.
@@ -99,6 +105,7 @@ impl LocalCluster {
         });
         Manifest {
             url: self.get_url().clone(),
+            web_url: replace_gateways(self.get_url(), self.web_addresses.clone()),
             nodes,
             gateways,
             notifier: notifiers.pop(),

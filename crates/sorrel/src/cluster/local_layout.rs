@@ -3,7 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use sorrel_gateway::CreditPolicy;
+use serde::Deserialize;
+use sorrel_gateway::{CreditPolicy, WebConfig};
+use sorrel_net::config::load_toml;
+use sorrel_net::relay_url::HostPort;
 
 use super::ClusterOptions;
 use super::endpoint::Endpoint;
@@ -65,6 +68,39 @@ pub(super) fn create_or_reopen(
         }
     }
     Ok(layout)
+}
+
+/// Returns the gateways' addresses for browsers. With `should_add`, each that has none gets one. The
+/// cluster's other ports are reserved.
+pub(super) fn prepare_web_listeners(
+    layout: &Layout,
+    should_add: bool,
+    ports: &mut PortReservations,
+) -> Result<Vec<HostPort>> {
+    #[derive(Deserialize)]
+    struct Config {
+        web: Option<WebConfig>,
+    }
+    let (mut addresses, mut lacking_ids) = (Vec::new(), Vec::new());
+    for id in layout.list_gateway_ids() {
+        match load_toml::<Config>(&layout.get_config_file(id))?.web {
+            Some(web) => {
+                ports.reserve_again(web.listen);
+                addresses.push(web.listen.into());
+            }
+            None => lacking_ids.extend(should_add.then_some(id)),
+        }
+    }
+    for id in lacking_ids {
+        let web = WebConfig {
+            listen: ports.reserve_new()?,
+            certificate_file: None,
+            private_key_file: None,
+        };
+        addresses.push(web.listen.into());
+        layout.set_config_key(&[id], "web", web)?;
+    }
+    Ok(addresses)
 }
 
 pub(super) fn reserve_endpoints(

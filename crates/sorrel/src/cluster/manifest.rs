@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sorrel_net::RelayUrl;
 use sorrel_net::config::write_file_atomically;
+use sorrel_net::relay_url::HostPort;
 
 use crate::json::{add_version, load_versioned};
 
@@ -17,6 +18,9 @@ const VERSION: u32 = 1;
 pub struct Manifest {
     /// The value for `--relay`.
     pub url: RelayUrl,
+    /// The same with the gateways' listeners for browsers, if they have any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web_url: Option<RelayUrl>,
     /// The relay nodes, in ID order.
     pub nodes: Vec<ProcessEntry>,
     /// The gateways.
@@ -59,8 +63,10 @@ impl Manifest {
         if !directory.join(FILE_NAME).exists() {
             return Ok(());
         }
-        let (url, manifest) = (url.clone(), Self::load(directory)?);
-        Self { url, ..manifest }.save(directory)
+        let mut manifest = Self::load(directory)?;
+        manifest.url = url.clone();
+        manifest.web_url = (manifest.web_url).and_then(|old| replace_gateways(url, old.gateways));
+        manifest.save(directory)
     }
 
     pub(super) fn remove(directory: &Path) -> Result<()> {
@@ -68,4 +74,11 @@ impl Manifest {
         super::files::ignore_not_found(std::fs::remove_file(&path))
             .with_context(|| format!("cannot delete {path:?}"))
     }
+}
+
+/// Returns `url` with the addresses `gateways`, unless there are none.
+pub(super) fn replace_gateways(url: &RelayUrl, gateways: Vec<HostPort>) -> Option<RelayUrl> {
+    let mut url = url.clone();
+    url.gateways = gateways;
+    (!url.gateways.is_empty()).then_some(url)
 }

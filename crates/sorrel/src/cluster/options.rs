@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     /// The Web Push origins that the notifier allows. With any, the cluster gets a notifier; with none,
     /// an existing one keeps its list.
     pub push_origins: Vec<AllowedOrigin>,
+    /// Gives each gateway a listener for browsers, without TLS, unless it has one. False by default.
+    pub has_web_listeners: bool,
     /// The CPUs that the nodes share. Empty means all.
     pub node_cpus: Vec<usize>,
     /// The CPUs that the gateways and the notifier share. Empty means all.
@@ -55,6 +57,7 @@ impl ClusterOptions {
             node_threads: None,
             gateway_threads: None,
             push_origins: Vec::new(),
+            has_web_listeners: false,
             node_cpus: Vec::new(),
             gateway_cpus: Vec::new(),
             removes_runtime_files: true,

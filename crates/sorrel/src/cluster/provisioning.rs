@@ -259,7 +259,12 @@ impl Layout {
             create_private_directory(&directory)?;
             let credentials = authority.issue_credentials(Role::Gateway)?;
             write_file_atomically(&directory.join(TLS_FILE_NAME), credentials.to_pem())?;
-            self.write_config(id, config.clone(), endpoint.bind)
+            let mut config = config.clone();
+            // Gateways on one machine cannot share that port.
+            if endpoint.bind.listen.ip().is_loopback() {
+                config.remove("web");
+            }
+            self.write_config(id, config, endpoint.bind)
         })?;
         (self.summary).set_gateways([&self.summary.gateways[..], &entries].concat());
         self.update_gateway_configs()

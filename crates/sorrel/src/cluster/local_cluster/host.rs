@@ -36,6 +36,7 @@ impl LocalCluster {
             options,
             processes,
             ports: PortReservations::default(),
+            web_addresses: Vec::new(),
             directory_lock: None,
         })
     }

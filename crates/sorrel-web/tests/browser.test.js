@@ -1,0 +1,149 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+
+import { startRelay } from "../example/local_relay.js";
+import { ORIGIN, PACKAGE_DIRECTORY, startBrowser, startBrowserApp } from "./support/apps.js";
+import { createGroup, generateTexts, joinGroup, openDevice, readTexts, sendTexts } from "./support/group.js";
+import { createDirectory, NativeDevice, TEST_OPTIONS, waitUntil } from "./support/relay.js";
+import { defineScenarios } from "./support/scenarios.js";
+
+describe("Chromium", { concurrency: 4 }, () => {
+  defineScenarios(startBrowserApp);
+
+  test("the module has at most 1.5 MB with gzip", (context) => {
+    const gzipBytes = gzipSync(readFileSync(join(PACKAGE_DIRECTORY, "dist/generated/sorrel_web_bg.wasm"))).length;
+    context.diagnostic(`gzip_bytes=${gzipBytes}`);
+    assert.ok(gzipBytes <= 1_500_000);
+  });
+
+  test("tabs share one device, and take over from a closed leader", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { openTab } = await startBrowser(context, directory);
+    const [first, second, third] = [await openTab(), await openTab(), await openTab()];
+    const webId = await joinGroup(first, phone, manifest.web_url);
+    assert.equal(await openDevice(second, { storageKey: new Uint8Array(32) }), "wrongStorageKey");
+    assert.deepEqual([await openDevice(second), await openDevice(third)], [webId, webId]);
+    await third.run(async (app) => {
+      app.pending = [];
+      await app.client.subscribeEvents(({ type }) => app.pending.push(type));
+    });
+
+    const [fromWeb, fromPhone] = [generateTexts("web", 300), generateTexts("phone", 300)];
+    await sendTexts(first, fromWeb.slice(0, 20));
+    const reading = readTexts(third, 300);
+    const receiving = phone.sendBlobs(fromPhone.slice(0, 200));
+    const sending = third.run(async ({ client }, texts) => {
+      for (const text of texts) await client.send(text, { key: text });
+    }, fromWeb.slice(20));
+    // The first leader's tab is closed, and the second leader closes its client.
+    await phone.receiveBlobs(webId, 30);
+    await first.page.close();
+    await waitUntil(context, () => third.run(({ pending }) => pending.includes("resubscribed")));
+    await second.run(({ client }) => client.close());
+    await Promise.all([sending, receiving]);
+    await phone.sendBlobs(fromPhone.slice(200));
+
+    assert.deepEqual(await reading, fromPhone);
+    assert.deepEqual((await phone.receiveBlobs(webId, 300)).map(String), fromWeb);
+    assert.equal(await third.run(async ({ client }) => (await client.getStatus()).ownBlobCount), 300);
+  });
+
+  test("does not repeat a send without a key for a new leader", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { openTab } = await startBrowser(context, directory);
+    const [leader, follower] = [await openTab(), await openTab()];
+    const webId = await joinGroup(leader, phone, manifest.web_url);
+    await openDevice(follower);
+    const [worker] = leader.page.workers();
+    // The leader commits, and its results never leave.
+    await worker?.evaluate("BroadcastChannel.prototype.postMessage = () => {}");
+    const results = follower.run(({ client }) =>
+      Promise.all([client.send("a").catch(({ kind }) => kind), client.send("b", { key: "b" })]),
+    );
+    await phone.receiveBlobs(webId, 2);
+    await leader.page.close();
+    const [kind, { seq, isRepeat }] = await results;
+    assert.deepEqual([kind, seq, isRepeat], ["interrupted", 2, true]);
+  });
+
+  test("reports lost storage, and can be linked again", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { browser, openTab } = await startBrowser(context, directory);
+    const tab = await openTab();
+    const tools = await browser.newCDPSession(tab.page);
+    /** @param {string} storageTypes */
+    const clearData = (storageTypes) => tools.send("Storage.clearDataForOrigin", { origin: ORIGIN, storageTypes });
+    await phone.sendBlobs(["history"]);
+
+    for (const storageTypes of ["file_systems", "indexeddb", "all"]) {
+      await joinGroup(tab, phone, manifest.web_url);
+      assert.deepEqual(await readTexts(tab, 1), ["history"]);
+      await tab.run(({ client }) => client.close());
+      await clearData(storageTypes);
+      assert.equal(await openDevice(tab), storageTypes === "all" ? "deviceNotFound" : "storageLost");
+      await tab.run(({ Client }, location) => Client.erase(location), tab.location);
+    }
+
+    await joinGroup(tab, phone, manifest.web_url);
+    await clearData("all");
+    await waitUntil(context, () => tab.run(({ client }) => client.getProgress().storageError?.kind === "storageLost"));
+    assert.equal(await tab.run(({ client }) => client.send("a").catch(({ kind }) => kind)), "storageLost");
+  });
+
+  test("connects to a listener with a web certificate, past a dead address", TEST_OPTIONS, async (context) => {
+    const { directory, relayDirectory, manifest, phone, stop } = await createGroup(context);
+    const [certificateFile, keyFile] = [join(directory, "web.pem"), join(directory, "web.key")];
+    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=relay.test".split(" ");
+    const outputs = ["-addext", "subjectAltName=DNS:relay.test", "-out", certificateFile, "-keyout", keyFile];
+    execFileSync("openssl", [...request, ...outputs], { stdio: "ignore" });
+    await stop();
+    const configFile = String(manifest.gateways[0]?.command.find((word) => word.endsWith(".toml")));
+    const settings = `[web]\ncertificate_file = "${certificateFile}"\nprivate_key_file = "${keyFile}"`;
+    writeFileSync(configFile, readFileSync(configFile, "utf8").replace("[web]", settings));
+    context.after((await startRelay(relayDirectory)).stop);
+
+    const publicKey = new X509Certificate(readFileSync(certificateFile)).publicKey;
+    const keyDigest = createHash("sha256")
+      .update(publicKey.export({ type: "spki", format: "der" }))
+      .digest("base64");
+    const { openTab } = await startBrowser(context, directory, [`--ignore-certificate-errors-spki-list=${keyDigest}`]);
+    const tab = await openTab();
+    const webId = await joinGroup(tab, phone, manifest.web_url.replace("127.0.0.1", "unknown.test:1,relay.test"));
+    await sendTexts(tab, ["over TLS"]);
+    assert.deepEqual((await phone.receiveBlobs(webId, 1)).map(String), ["over TLS"]);
+  });
+
+  test("the example links to a command-line device, and shows markup as text", TEST_OPTIONS, async (context) => {
+    const directory = createDirectory();
+    const script = fileURLToPath(new URL("../example/serve.js", import.meta.url));
+    const server = spawn(process.execPath, [script, "--dir", directory, "--port", "0"], {
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    context.after(() => server.kill() && once(server, "exit"));
+    const [url = ""] = /http:\S+html/.exec(String(await once(server.stdout, "data"))) ?? [];
+    const page = await (await startBrowser(context, directory)).browser.newPage();
+    await page.goto(url);
+    await page.locator("#linking").waitFor();
+    const terminal = new NativeDevice(context, join(directory, "terminal"));
+    const command = await page.locator("#link-command").innerText();
+    const webId = await terminal.addDevice(command.split(" ").at(-1) ?? "");
+    terminal.start();
+
+    const markup = "<img src=x onerror=alert(1)>";
+    await terminal.sendBlobs([markup]);
+    await page.getByText(`Terminal: ${markup}`).waitFor();
+    await page.getByLabel("Message").fill("<b>hello</b>");
+    await page.keyboard.press("Enter");
+    assert.deepEqual((await terminal.receiveBlobs(webId, 1)).map(String), ["<b>hello</b>"]);
+    await page.reload();
+    await page.locator("li").nth(1).waitFor();
+    assert.deepEqual((await page.locator("li").allInnerTexts()).sort(), [`Terminal: ${markup}`, "You: <b>hello</b>"]);
+  });
+});

@@ -1,0 +1,118 @@
+/** A device's files in the origin private file system. The caller holds the leader lock. */
+
+import { SorrelError } from "../error.js";
+import { type DeviceFile, type DeviceStorage, FILE_NAMES } from "../host.js";
+import type { StartMode } from "../messages.js";
+import {
+  type DeviceRecord,
+  deleteKeyStore,
+  generateWrappedKey,
+  openKeyStore,
+  readRecord,
+  unwrapKey,
+  writeRecord,
+} from "./key_store.js";
+
+/** A browser releases an ended worker's files some time after its locks. */
+const FILE_RELEASE_TIMEOUT_MS = 60_000;
+const FILE_RETRY_DELAY_MS = 20;
+
+/** Only workers have it, so TypeScript's types for pages do not. */
+interface SyncAccessHandle extends Omit<DeviceFile, "read" | "write"> {
+  read(buffer: Uint8Array, options: { at: number }): number;
+  write(buffer: Uint8Array, options: { at: number }): number;
+}
+
+/** `reportLoss` is called if the browser deletes the origin's data while the device is open. */
+export async function openStorage(
+  storageName: string,
+  mode: StartMode,
+  suppliedKey: Uint8Array | undefined,
+  reportLoss: (error: SorrelError) => void,
+): Promise<DeviceStorage> {
+  const keyStore = await openKeyStore(storageName);
+  const files = new Map<string, DeviceFile>();
+  const close = async () => {
+    for (const file of files.values()) file.close();
+    files.clear();
+    keyStore.close();
+  };
+  try {
+    const root = await navigator.storage.getDirectory();
+    const directory = await root.getDirectoryHandle(getDirectoryName(storageName), { create: true });
+    for (const name of FILE_NAMES) files.set(name, await openFile(directory, name));
+    const hasData = [...files.values()].some((file) => file.getSize() > 0);
+    let record = await readRecord(keyStore);
+    if (hasData ? !record && !suppliedKey : mode === "open" && record?.isCommitted) {
+      throw describeLoss(storageName, hasData ? "storage key" : "database");
+    }
+    if (!hasData && mode === "open") {
+      const message = `name=${storageName} holds no device; if it did, the browser has deleted the site's data`;
+      throw new SorrelError("deviceNotFound", message);
+    }
+    if (!hasData) {
+      // The key is durable before anything is encrypted with it.
+      record = { isCommitted: false, wrappedKey: suppliedKey ? undefined : await generateWrappedKey() };
+      await writeRecord(keyStore, record);
+    }
+    const storageKey = suppliedKey ?? (await readGeneratedKey(record, mode, storageName));
+    keyStore.onclose = keyStore.onversionchange = () => reportLoss(describeLoss(storageName, "storage"));
+    const confirmDevice = async () => {
+      if (!record?.isCommitted) await writeRecord(keyStore, { ...record, isCommitted: true });
+    };
+    return { files, storageKey, instanceId: undefined, confirmDevice, close };
+  } catch (error) {
+    await close();
+    throw error;
+  }
+}
+
+export async function eraseStorage(storageName: string): Promise<void> {
+  const [root, name] = [await navigator.storage.getDirectory(), getDirectoryName(storageName)];
+  await root.getDirectoryHandle(name, { create: true });
+  await retryWhileInUse(() => root.removeEntry(name, { recursive: true }));
+  await deleteKeyStore(storageName);
+}
+
+function getDirectoryName(storageName: string): string {
+  return `sorrel-${storageName}`;
+}
+
+function describeLoss(storageName: string, part: string): SorrelError {
+  const message = `the browser has deleted the ${part} of name=${storageName}; erase it, and link the device again`;
+  return new SorrelError("storageLost", message);
+}
+
+function readGeneratedKey(record: DeviceRecord | undefined, mode: StartMode, storageName: string) {
+  if (record?.wrappedKey) return unwrapKey(record.wrappedKey);
+  throw mode === "open"
+    ? new SorrelError("wrongStorageKey", "the device was created with a storage key, and none was given")
+    : new SorrelError("deviceExists", `name=${storageName} already holds a device`);
+}
+
+async function openFile(directory: FileSystemDirectoryHandle, name: string): Promise<DeviceFile> {
+  const file = (await directory.getFileHandle(name, { create: true })) as FileSystemFileHandle & {
+    createSyncAccessHandle(): Promise<SyncAccessHandle>;
+  };
+  const handle = await retryWhileInUse(() => file.createSyncAccessHandle());
+  return {
+    read: (buffer, offset) => handle.read(buffer, { at: offset }),
+    write: (buffer, offset) => handle.write(buffer, { at: offset }),
+    truncate: (sizeBytes) => handle.truncate(sizeBytes),
+    getSize: () => handle.getSize(),
+    flush: () => handle.flush(),
+    close: () => handle.close(),
+  };
+}
+
+async function retryWhileInUse<T>(operation: () => Promise<T>): Promise<T> {
+  for (const deadline = performance.now() + FILE_RELEASE_TIMEOUT_MS; ;) {
+    try {
+      return await operation();
+    } catch (error) {
+      const isInUse = error instanceof DOMException && error.name === "NoModificationAllowedError";
+      if (!isInUse || performance.now() > deadline) throw error;
+      await new Promise((resolve) => setTimeout(resolve, FILE_RETRY_DELAY_MS));
+    }
+  }
+}

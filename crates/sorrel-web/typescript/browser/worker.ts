@@ -1,0 +1,98 @@
+/** A client's worker. It forwards that client's requests, and once it has the leader lock it serves all. */
+
+import { DeviceServer } from "../server.js";
+import {
+  acquireLock,
+  announceLife,
+  type ElectionMessage,
+  getLeaderLockName,
+  openElectionChannel,
+  openRequestChannel,
+  waitForEnd,
+} from "./election.js";
+import { Follower } from "./follower.js";
+import { openStorage } from "./storage.js";
+import type { OwnWorkerMessage, PageMessage } from "./transport.js";
+
+let follower: Follower | undefined;
+let server: DeviceServer | undefined;
+let isStopped = false;
+
+self.onmessage = async ({ data }: MessageEvent<PageMessage>) => {
+  if (data === "stop") {
+    isStopped = true;
+    await server?.stop().catch(() => {});
+    postToPage("stopped");
+  } else if ("message" in data) {
+    follower?.postMessage(data.message, data.attachmentCount);
+  } else {
+    follower = new Follower(data.storageName, {
+      handleAttached: () => postToPage("attached"),
+      handleDetached: () => postToPage("detached"),
+      handleMessage: postToPage,
+    });
+    leadTabs(data.storageName).catch(reportError);
+  }
+};
+
+function postToPage(message: OwnWorkerMessage): void {
+  postMessage(message);
+}
+
+// A panic of the module arrives as either event.
+addEventListener("error", (event) => reportFailure(event, event.error));
+addEventListener("unhandledrejection", (event) => reportFailure(event, event.reason));
+
+function reportFailure(event: Event, error: unknown): void {
+  if (!server) return;
+  event.preventDefault();
+  server.reportFailure(error);
+}
+
+async function leadTabs(storageName: string): Promise<void> {
+  const leaderId = crypto.randomUUID();
+  await acquireLock(getLeaderLockName(storageName));
+  await announceLife(leaderId);
+  if (isStopped) return;
+  const deviceServer: DeviceServer = new DeviceServer({
+    location: storageName,
+    loadModule: () => fetch(new URL("../generated/sorrel_web_bg.wasm", import.meta.url)),
+    openStorage: (mode, key) => openStorage(storageName, mode, key, (error) => deviceServer.reportFailure(error)),
+    waitForNextTask: createTaskWaiter(),
+  });
+  server = deviceServer;
+
+  const [election, clientIds] = [openElectionChannel(storageName), new Set<string>()];
+  election.onmessage = ({ data }: MessageEvent<ElectionMessage>) => {
+    if (data.type !== "hello") return;
+    const { clientId } = data;
+    if (!clientIds.has(clientId)) {
+      clientIds.add(clientId);
+      void serveClient(deviceServer, leaderId, clientId).then(() => clientIds.delete(clientId));
+    }
+    election.postMessage({ type: "attached", clientId, leaderId } satisfies ElectionMessage);
+  };
+  election.postMessage({ type: "elected" } satisfies ElectionMessage);
+}
+
+async function serveClient(deviceServer: DeviceServer, leaderId: string, clientId: string): Promise<void> {
+  let channel: BroadcastChannel | undefined = openRequestChannel(leaderId, clientId);
+  const peer = { postMessage: (message: unknown) => channel?.postMessage(message) };
+  channel.onmessage = ({ data }) => void deviceServer.handleMessage(peer, data);
+  await waitForEnd(clientId);
+  channel.close();
+  channel = undefined;
+  deviceServer.removePeer(peer);
+}
+
+/** A timer would add 4 ms to each commit. */
+function createTaskWaiter(): () => Promise<void> {
+  const { port1, port2 } = new MessageChannel();
+  const waiters: (() => void)[] = [];
+  port1.onmessage = () => waiters.shift()?.();
+  return () =>
+    new Promise((resolve) => {
+      waiters.push(resolve);
+      port2.postMessage(null);
+    });
+}
