@@ -332,3 +332,26 @@ fn third_witness_admits_no_disk_of_an_earlier_start() {
         }
     }
 }
+
+/// The erased witness may have had the only entry of a later generation.
+#[test]
+fn start_beside_an_erased_witness_pulls_although_its_disk_names_no_partner() {
+    for is_erased in [false, true] {
+        let mut cluster = start_settled(3, 1);
+        cluster.store_cells(0, MAILBOX, 0..1);
+        cluster.is_control_up = false;
+        cluster.drop_filter = |message| matches!(message, PeerMessage::SyncRequest(_));
+        let store = cluster.shut_down_machine(0);
+        if is_erased {
+            cluster.cut_power(1);
+            cluster.start_empty_node(1);
+        }
+        cluster.start_node(0, store);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(is_voting(&cluster, 0), !is_erased);
+
+        cluster.drop_filter = |_| false;
+        cluster.is_control_up = true;
+        cluster.wait_until(|cluster| is_voting(cluster, 0));
+    }
+}
