@@ -301,10 +301,17 @@ impl PeerState {
             return false;
         };
         let summary = context.summarize_shard(shard);
+        // The peer's summary is no older than the one that matched last.
+        let since = self.synced_at.unwrap_or_default();
         let time = (summary == peer_summary)
             .then_some(context.now)
             .or_else(|| {
-                (context.recent_changes).find_match(shard, MailboxRange::ALL, summary, peer_summary)
+                (context.recent_changes).find_match(
+                    shard,
+                    MailboxRange::ALL,
+                    since,
+                    [summary, peer_summary],
+                )
             });
         if let Some(time) = time {
             self.differs_since = None;

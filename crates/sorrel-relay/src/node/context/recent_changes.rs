@@ -75,16 +75,17 @@ impl RecentChanges {
         self.drop_changes(self.changes.partition_point(is_expired));
     }
 
-    /// Returns the last time at which `range` had `peer_summary`, given that it has `summary` now.
+    /// Returns the last time, from `since` on, at which `range` had `peer_summary`, given that it has `summary` now.
     /// Only updates are undone, so a cell that was since discarded as corrupt prevents a match.
     pub fn find_match(
         &self,
         shard: ShardId,
         range: MailboxRange,
-        summary: Summary,
-        peer_summary: Summary,
+        since: Duration,
+        [summary, peer_summary]: [Summary; 2],
     ) -> Option<Duration> {
-        let (mut changes, Digest(mut digest)) = (self.list_changes(shard, range), summary.digest);
+        let (mut changes, Digest(mut digest)) =
+            (self.list_changes(shard, range, since), summary.digest);
         let change = changes.find(|change| {
             digest = digest.wrapping_sub(change.difference.0);
             digest == peer_summary.digest.0
@@ -92,13 +93,18 @@ impl RecentChanges {
         Some(change?.time)
     }
 
-    /// Returns the time of the last change in `range`.
-    pub fn find_change_time(&self, shard: ShardId, range: MailboxRange) -> Option<Duration> {
-        Some(self.list_changes(shard, range).next()?.time)
+    /// Returns whether `range` has changed from `since` on.
+    pub fn has_change(&self, shard: ShardId, range: MailboxRange, since: Duration) -> bool {
+        self.list_changes(shard, range, since).next().is_some()
     }
 
     /// Returns the newest first.
-    fn list_changes(&self, shard: ShardId, range: MailboxRange) -> impl Iterator<Item = &Change> {
+    fn list_changes(
+        &self,
+        shard: ShardId,
+        range: MailboxRange,
+        since: Duration,
+    ) -> impl Iterator<Item = &Change> {
         let find_change = |number: u64| {
             self.changes
                 .get(number.checked_sub(self.first_number)? as usize)
@@ -106,6 +112,7 @@ impl RecentChanges {
         let newest = find_change(self.newest_numbers[usize::from(shard.0)]);
         std::iter::successors(newest, move |change| find_change(change.previous_number))
             .take(MAX_SEARCH_COUNT)
+            .take_while(move |change| change.time >= since)
             .filter(move |change| range.contains(&change.mailbox_id))
     }
 

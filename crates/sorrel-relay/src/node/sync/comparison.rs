@@ -34,14 +34,19 @@ impl InFlightFilter {
     }
 
     /// Returns whether `range` has had the peer's summary since the pull started.
-    fn has_match(&self, context: &Context, range: MailboxRange, [own, peer]: [Summary; 2]) -> bool {
-        (context.recent_changes).find_match(self.shard, range, own, peer) >= Some(self.started_at)
+    fn has_match(&self, context: &Context, range: MailboxRange, summaries: [Summary; 2]) -> bool {
+        (context.recent_changes)
+            .find_match(self.shard, range, self.started_at, summaries)
+            .is_some()
     }
 
     /// Returns whether to compare the summaries of a mailbox again, because replicas may apply
     /// concurrent writes in different orders.
     fn try_recheck(&mut self, context: &Context, range: MailboxRange) -> bool {
-        if context.recent_changes.find_change_time(self.shard, range) < Some(self.started_at) {
+        if !context
+            .recent_changes
+            .has_change(self.shard, range, self.started_at)
+        {
             return false;
         }
         let count = self.recheck_counts.entry(range.first).or_default();
