@@ -5,20 +5,43 @@
 //! needs can overlap.
 
 use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
 
 const MIN_SLOT_COUNT: usize = 16;
 
-/// Linear probing. Callers supply hashes that writers cannot predict.
+/// A table with this many slots divides into [`SEGMENT_COUNT`] segments instead of growing. Each then
+/// grows by itself, so one insertion moves only a small part of the entries.
+const MAX_UNDIVIDED_SLOT_COUNT: usize = 8192;
+const SEGMENT_COUNT: usize = 256;
+
+/// Callers supply hashes that writers cannot predict.
 pub(super) struct FlatTable<K, V> {
-    slots: Vec<Option<(K, V)>>,
+    /// One, or [`SEGMENT_COUNT`].
+    segments: SmallVec<[Segment<K, V>; 1]>,
     entry_count: usize,
+}
+
+/// Linear probing.
+struct Segment<K, V> {
+    slots: Box<[Option<(K, V)>]>,
+    /// Insertions until it grows.
+    free_count: usize,
 }
 
 impl<K, V> Default for FlatTable<K, V> {
     fn default() -> Self {
         Self {
-            slots: Vec::new(),
+            segments: [Segment::default()].into(),
             entry_count: 0,
+        }
+    }
+}
+
+impl<K, V> Default for Segment<K, V> {
+    fn default() -> Self {
+        Self {
+            slots: Box::default(),
+            free_count: 0,
         }
     }
 }
@@ -34,17 +57,17 @@ impl<K: Eq, V> FlatTable<K, V> {
     /// Starts loading the slot of `hash` into the cache, with the next slot, which a probe often needs.
     #[inline]
     pub fn prefetch_slot(&self, hash: u64) {
-        let index = self.get_home_index(hash);
-        prefetch_index(&self.slots, index);
-        prefetch_index(&self.slots, index.wrapping_add(1));
+        let segment = &self.segments[self.get_segment_index(hash)];
+        let index = segment.get_home_index(hash);
+        prefetch_index(&segment.slots, index);
+        prefetch_index(&segment.slots, index.wrapping_add(1));
     }
 
     #[inline]
     pub fn find_value(&self, hash: u64, key: &K) -> Option<&V> {
-        self.slots
-            .get(self.find_index(hash, key))?
-            .as_ref()
-            .map(|(_, value)| value)
+        let segment = &self.segments[self.get_segment_index(hash)];
+        let slot = segment.slots.get(segment.find_index(hash, key))?;
+        slot.as_ref().map(|(_, value)| value)
     }
 
     #[inline]
@@ -55,12 +78,14 @@ impl<K: Eq, V> FlatTable<K, V> {
         create_value: impl FnOnce() -> V,
         hash_key: impl Fn(&K) -> u64,
     ) -> &mut V {
-        if 3 * self.entry_count >= 2 * self.slots.len() {
-            self.grow_slots(hash_key);
+        while self.segments[self.get_segment_index(hash)].free_count == 0 {
+            self.grow_segment(hash, &hash_key);
         }
-        let index = self.find_index(hash, &key);
-        let entry = self.slots[index].get_or_insert_with(|| {
+        let segment_index = self.get_segment_index(hash);
+        let segment = &mut self.segments[segment_index];
+        let entry = segment.slots[segment.find_index(hash, &key)].get_or_insert_with(|| {
             self.entry_count += 1;
+            segment.free_count -= 1;
             (key, create_value())
         });
         &mut entry.1
@@ -68,29 +93,60 @@ impl<K: Eq, V> FlatTable<K, V> {
 
     /// Returns the entries in no order.
     pub fn iterate_entries(&self) -> impl Iterator<Item = &(K, V)> {
-        self.slots.iter().flatten()
+        (self.segments.iter()).flat_map(|segment| segment.slots.iter().flatten())
     }
 
     /// Removes every value. The slots stay allocated unless they were mostly unused.
     pub fn drain_values(&mut self, mut consume_value: impl FnMut(V)) {
-        self.slots
-            .iter_mut()
-            .filter_map(Option::take)
-            .for_each(|(_, value)| consume_value(value));
-        if 8 * std::mem::take(&mut self.entry_count) < self.slots.len() {
-            self.slots = Vec::new();
+        let mut slot_count = 0;
+        for segment in &mut self.segments {
+            slot_count += segment.slots.len();
+            for (_, value) in segment.slots.iter_mut().filter_map(Option::take) {
+                segment.free_count += 1;
+                consume_value(value);
+            }
+        }
+        if 8 * std::mem::take(&mut self.entry_count) + MIN_SLOT_COUNT < slot_count {
+            *self = Self::default();
         }
     }
 
     #[cold]
-    fn grow_slots(&mut self, hash_key: impl Fn(&K) -> u64) {
-        let slots = std::iter::repeat_with(|| None).take(MIN_SLOT_COUNT.max(2 * self.slots.len()));
-        for (key, value) in std::mem::replace(&mut self.slots, slots.collect())
-            .into_iter()
-            .flatten()
-        {
-            let index = self.find_index(hash_key(&key), &key);
-            self.slots[index] = Some((key, value));
+    fn grow_segment(&mut self, hash: u64, hash_key: &impl Fn(&K) -> u64) {
+        let index = self.get_segment_index(hash);
+        let slots = std::mem::take(&mut self.segments[index].slots);
+        if self.segments.len() == 1 && slots.len() >= MAX_UNDIVIDED_SLOT_COUNT {
+            let create_segment = |index| Segment::new(2 * slots.len() / SEGMENT_COUNT, index);
+            self.segments = (0..SEGMENT_COUNT).map(create_segment).collect();
+        } else {
+            self.segments[index] = Segment::new(MIN_SLOT_COUNT.max(2 * slots.len()), index);
+        }
+        for (key, value) in slots.into_iter().flatten() {
+            let hash = hash_key(&key);
+            let index = self.get_segment_index(hash);
+            if self.segments[index].free_count == 0 {
+                self.grow_segment(hash, hash_key);
+            }
+            let segment = &mut self.segments[index];
+            let slot_index = segment.find_index(hash, &key);
+            segment.slots[slot_index] = Some((key, value));
+            segment.free_count -= 1;
+        }
+    }
+
+    #[inline]
+    fn get_segment_index(&self, hash: u64) -> usize {
+        (hash >> (u64::BITS - SEGMENT_COUNT.ilog2())) as usize & (self.segments.len() - 1)
+    }
+}
+
+impl<K: Eq, V> Segment<K, V> {
+    /// The highest load is 2/3 to 4/5, so that the segments grow at different times.
+    fn new(slot_count: usize, segment_index: usize) -> Self {
+        let numerator = 10 * SEGMENT_COUNT + 2 * segment_index;
+        Self {
+            slots: std::iter::repeat_with(|| None).take(slot_count).collect(),
+            free_count: slot_count * numerator / (15 * SEGMENT_COUNT),
         }
     }
 
@@ -109,5 +165,34 @@ impl<K: Eq, V> FlatTable<K, V> {
     #[inline]
     fn get_home_index(&self, hash: u64) -> usize {
         hash as usize & self.slots.len().wrapping_sub(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn growth_to_a_million_entries_moves_few_at_a_time() {
+        let hash_key = |key: &u32| foldhash::quality::FixedState::default().hash_one(key);
+        let (mut table, moved_count) = (FlatTable::default(), Cell::new(0));
+        let count_move = |key: &u32| {
+            moved_count.set(moved_count.get() + 1);
+            hash_key(key)
+        };
+        for first_key in (0..1 << 20).step_by(256) {
+            for key in first_key..first_key + 256 {
+                table.find_or_insert(hash_key(&key), key, || !key, count_move);
+            }
+            let moved_count = moved_count.take();
+            assert!(moved_count < 20_000, "moved_count={moved_count}");
+        }
+        assert!((0..1 << 20).all(|key| table.find_value(hash_key(&key), &key) == Some(&!key)));
+        assert_eq!(table.iterate_entries().count(), table.get_entry_count());
+        table.drain_values(drop);
+        assert_eq!(table.find_value(hash_key(&1), &1), None);
     }
 }

@@ -3,7 +3,7 @@
 //! The cost of an update is its cache misses, so the layout is flat: one hash table of cells and one
 //! of mailboxes. Nothing is sorted until a flush or a scan needs it.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
@@ -18,13 +18,13 @@ pub(super) type Body = Box<[u8; CELL_BYTES]>;
 
 type EntryTable = FlatTable<CellKey, MemoryEntry>;
 type MailboxTable = FlatTable<MailboxId, MailboxChanges>;
+type RecordTable = FlatTable<MailboxId, Record>;
 
 #[derive(Default)]
 pub(super) struct Memtable {
     pub entries: EntryTable,
     pub mailboxes: MailboxTable,
-    /// Its order is random, so every scan sorts.
-    pub records: HashMap<MailboxId, Record>,
+    pub records: RecordTable,
     /// The records with a seal. Every append looks here, and the set is nearly always empty.
     pub sealed_ids: HashSet<MailboxId>,
     record_bytes: usize,
@@ -95,14 +95,14 @@ impl Memtable {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.get_entry_count() == 0 && self.records.is_empty()
+        self.entries.get_entry_count() == 0 && self.records.get_entry_count() == 0
     }
 
     #[inline]
     pub fn get_footprint_bytes(&self) -> usize {
         self.body_count * CELL_BYTES
             + self.record_bytes
-            + self.records.len() * size_of::<(MailboxId, Record)>()
+            + self.records.get_entry_count() * RecordTable::ENTRY_FOOTPRINT_BYTES
             + self.appends.len() * size_of::<AppendLink>()
             + self.entries.get_entry_count() * EntryTable::ENTRY_FOOTPRINT_BYTES
             + self.mailboxes.get_entry_count() * MailboxTable::ENTRY_FOOTPRINT_BYTES
@@ -161,13 +161,27 @@ impl Memtable {
         }
     }
 
-    pub fn insert_record(&mut self, mailbox_id: MailboxId, record: Record) {
-        self.record_bytes += count_record_bytes(&record) as usize;
+    pub fn find_record(&self, hasher: &KeyHasher, mailbox_id: &MailboxId) -> Option<&Record> {
+        (self.records).find_value(hasher.hash_mailbox(mailbox_id), mailbox_id)
+    }
+
+    pub fn insert_record(&mut self, hasher: &KeyHasher, mailbox_id: MailboxId, record: Record) {
         if record.is_sealed {
             self.sealed_ids.insert(mailbox_id);
         }
-        let previous = self.records.insert(mailbox_id, record);
-        self.record_bytes -= previous.as_ref().map_or(0, count_record_bytes) as usize;
+        let create_record = || {
+            self.record_bytes += count_record_bytes(&Record::default()) as usize;
+            Record::default()
+        };
+        let hash_key = |mailbox_id: &MailboxId| hasher.hash_mailbox(mailbox_id);
+        let stored_record = (self.records).find_or_insert(
+            hash_key(&mailbox_id),
+            mailbox_id,
+            create_record,
+            hash_key,
+        );
+        self.record_bytes += record.value.len();
+        self.record_bytes -= std::mem::replace(stored_record, record).value.len();
     }
 
     /// Empties the memtable for reuse and moves its bodies to `spare_bodies`. It keeps the capacity
@@ -178,8 +192,7 @@ impl Memtable {
         self.mailboxes.drain_values(drop);
         self.appends.shrink_to(2 * self.appends.len());
         self.appends.clear();
-        self.records.shrink_to(2 * self.records.len());
-        self.records.clear();
+        self.records.drain_values(drop);
         self.sealed_ids = HashSet::default();
         self.record_bytes = 0;
         self.body_count = 0;

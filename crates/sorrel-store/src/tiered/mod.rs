@@ -26,6 +26,7 @@ mod open;
 mod options;
 mod pacing;
 mod policy;
+mod record_cache;
 mod records;
 mod recovery;
 mod repairs;

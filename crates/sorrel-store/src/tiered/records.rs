@@ -4,7 +4,6 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::MailboxId;
@@ -12,17 +11,13 @@ use sorrel_wire::MailboxId;
 use super::TieredStore;
 use super::layer::select_runs;
 use super::run::Run;
-use super::run::records::{MAX_INLINE_BYTES, PageEntry, RECORD_OVERHEAD_BYTES, read_newest_entry};
+use super::run::records::{PageEntry, RECORD_OVERHEAD_BYTES, read_newest_entry};
 use super::shard::Shard;
 use super::state::State;
 use super::summaries::ShardTotals;
 use crate::{
-    Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError,
-    StoreOptions, Summary,
+    Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError, Summary,
 };
-
-/// The cache has one entry per this many bytes of the memory tier, and takes about a sixth of its size.
-const TIER_BYTES_PER_CACHED_RECORD: usize = 600;
 
 /// A new record, and what the totals must forget of the previous one, so that replay reads no run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,14 +33,6 @@ pub(super) struct RecordTotals {
     pub summaries: ShardTotals,
     /// An upper bound of their size in a run.
     pub byte_count: u64,
-}
-
-/// The small records that were last used, and absent ones. It spares a subscriber's acks a page read
-/// after each checkpoint, so it should hold the mailboxes of all online devices.
-pub(super) struct RecordCache {
-    records: HashMap<MailboxId, Option<Record>>,
-    /// The cache is emptied at this size.
-    max_count: usize,
 }
 
 impl RecordChange {
@@ -88,43 +75,15 @@ impl RecordTotals {
     }
 }
 
-impl RecordCache {
-    pub fn new(options: &StoreOptions) -> Self {
-        Self {
-            records: HashMap::default(),
-            max_count: options.memory_tier_bytes / TIER_BYTES_PER_CACHED_RECORD,
-        }
-    }
-
-    pub fn clear(&mut self) {
-        self.records.clear();
-    }
-
-    pub fn remove_record(&mut self, mailbox_id: &MailboxId) {
-        self.records.remove(mailbox_id);
-    }
-
-    pub fn replace_record(&mut self, mailbox_id: &MailboxId, record: Option<&Record>) {
-        if record.is_some_and(|record| record.value.len() > MAX_INLINE_BYTES) {
-            self.records.remove(mailbox_id);
-            return;
-        }
-        if self.records.len() >= self.max_count {
-            self.records.clear();
-        }
-        self.records.insert(*mailbox_id, record.cloned());
-    }
-}
-
 impl TieredStore {
     pub(super) fn read_record(
         &mut self,
         mailbox_id: &MailboxId,
     ) -> Result<Option<Record>, StoreError> {
-        if let Some(record) = self.state.record_cache.records.get(mailbox_id) {
+        if let Some(record) = self.state.record_cache.find_record(mailbox_id) {
             return Ok(record.clone());
         }
-        if let Some(record) = find_in_memtables(self.state.get_shard(mailbox_id), mailbox_id) {
+        if let Some(record) = find_in_memtables(&self.state, mailbox_id) {
             return Ok(Some(record.clone()));
         }
         let record = read_from_layers(&self.state, mailbox_id, self.page_cache.read_mode)?;
@@ -135,12 +94,10 @@ impl TieredStore {
     pub(super) fn prefetch_record_entries(&self, mailbox_id: &MailboxId) {
         let shard = self.state.get_shard(mailbox_id);
         (shard.record_totals.summaries).prefetch_bucket(u128::from_be_bytes(mailbox_id.0));
-        if let Some(record) = self.state.record_cache.records.get(mailbox_id) {
+        if let Some(record) = self.state.record_cache.find_record(mailbox_id) {
             prefetch_index(std::slice::from_ref(record), 1);
         }
-        if let Some(record) = shard.active.records.get(mailbox_id) {
-            prefetch_index(std::slice::from_ref(record), 1);
-        }
+        (shard.active.records).prefetch_slot(self.state.hasher.hash_mailbox(mailbox_id));
     }
 
     pub(super) fn read_seal(&mut self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
@@ -198,7 +155,7 @@ impl TieredStore {
             .into_iter()
             .chain([&shard.active])
         {
-            let records = memtable.records.iter();
+            let records = memtable.records.iterate_entries();
             digests.extend(
                 records
                     .filter(|(mailbox_id, _)| range.contains(mailbox_id))
@@ -277,11 +234,12 @@ pub(super) fn read_from_layers(
 }
 
 pub(super) fn find_in_memtables<'a>(
-    shard: &'a Shard,
+    state: &'a State,
     mailbox_id: &MailboxId,
 ) -> Option<&'a Record> {
-    (shard.active.records.get(mailbox_id))
-        .or_else(|| shard.get_visible_frozen()?.records.get(mailbox_id))
+    let (shard, hasher) = (state.get_shard(mailbox_id), &state.hasher);
+    (shard.active.find_record(hasher, mailbox_id))
+        .or_else(|| shard.get_visible_frozen()?.find_record(hasher, mailbox_id))
 }
 
 fn find_in_runs<'a>(

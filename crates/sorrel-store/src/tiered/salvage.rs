@@ -225,7 +225,7 @@ impl Salvage<'_> {
         }
         let mut record_change = None;
         if let Some(change) = &update.record_change {
-            let previous = match find_in_memtables(self.state.get_shard(mailbox_id), mailbox_id) {
+            let previous = match find_in_memtables(&self.state, mailbox_id) {
                 Some(record) => Some(record.clone()),
                 None => read_from_layers(&self.state, mailbox_id, ReadMode::Blocking)?,
             };

@@ -136,13 +136,14 @@ impl Shard {
         }
     }
 
-    /// Hides everything at once. The next checkpoint removes the files.
-    pub fn delete_contents(&mut self, layout: ShardLayout) {
+    /// Hides everything at once. The next checkpoint removes the files. Returns the memtable.
+    pub fn delete_contents(&mut self, layout: ShardLayout) -> Memtable {
         self.totals = ShardTotals::new(layout);
         self.record_totals = RecordTotals::new(layout);
         self.generations = Generations::INITIAL;
-        self.active = Memtable::default();
+        let memtable = std::mem::take(&mut self.active);
         self.active.is_after_deletion = true;
+        memtable
     }
 
     /// Returns the wrapping sum of the digests of all cells and records.

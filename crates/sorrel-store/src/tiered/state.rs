@@ -8,8 +8,9 @@ use super::context::Context;
 use super::key_hasher::KeyHasher;
 use super::log::record::{Control, Record};
 use super::marker::Generations;
-use super::memtable::Body;
-use super::records::{RecordCache, RecordChange};
+use super::memtable::{Body, Memtable};
+use super::record_cache::RecordCache;
+use super::records::RecordChange;
 use super::shard::Shard;
 use super::unsealed_cache::UnsealedCache;
 use crate::{Digest, MailboxRange, ShardId, StoreConfig, StoreOptions, Update};
@@ -25,6 +26,8 @@ pub(super) struct State {
     pub active_bytes: usize,
     /// Body buffers for reuse. The last was freed most recently, so it may still be in a cache.
     pub spare_bodies: Vec<Body>,
+    /// Freeing them takes milliseconds, so the checkpoint that follows a deletion does it.
+    pub deleted_memtables: Vec<Memtable>,
 }
 
 impl State {
@@ -39,10 +42,11 @@ impl State {
                 .map(|id| Shard::new(context, id, options))
                 .collect(),
             metadata: BTreeMap::new(),
-            record_cache: RecordCache::new(options),
+            record_cache: RecordCache::new(&context.hasher, options),
             unsealed_cache: UnsealedCache::new(options),
             active_bytes: 0,
             spare_bodies: Vec::new(),
+            deleted_memtables: Vec::new(),
         }
     }
 
@@ -116,7 +120,9 @@ impl State {
                     shard
                         .record_totals
                         .apply_change(&digest_key, mailbox_id, &change);
-                    shard.active.insert_record(*mailbox_id, change.record);
+                    shard
+                        .active
+                        .insert_record(hasher, *mailbox_id, change.record);
                 }
                 if cells.peek().is_none() && tombstones.peek().is_none() {
                     return;
@@ -156,7 +162,11 @@ impl State {
             }
             Control::DeleteShard(id) => {
                 self.record_cache.clear();
-                self.edit_shard(id, |shard, _, _| shard.delete_contents(layout))
+                let mut memtable = None;
+                self.edit_shard(id, |shard, _, _| {
+                    memtable = Some(shard.delete_contents(layout))
+                });
+                self.deleted_memtables.extend(memtable);
             }
             Control::SetMetadata(key, Some(value)) => drop(self.metadata.insert(key, value)),
             Control::SetMetadata(key, None) => drop(self.metadata.remove(&key)),

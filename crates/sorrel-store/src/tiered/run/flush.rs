@@ -144,7 +144,7 @@ fn write_memtable(
             .expect("each entry's mailbox has changes");
         writer.finish_mailbox(mailbox_id, changes.summary);
     }
-    let mut records: Vec<_> = memtable.records.iter().collect();
+    let mut records: Vec<_> = memtable.records.iterate_entries().collect();
     records.sort_unstable_by_key(|(mailbox_id, _)| u128::from_be_bytes(mailbox_id.0));
     for (mailbox_id, record) in records {
         let summary = (context.config.digest_key).summarize_record(mailbox_id, record);
