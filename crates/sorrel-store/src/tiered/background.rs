@@ -120,7 +120,7 @@ impl TieredStore {
         self.advance_checkpoint();
         self.advance_repairs();
         // Merges wait for this call to commit, so that several share one manifest.
-        self.manifest.is_stale |= self.scrub.is_save_due(self.now);
+        self.manifest.is_stale |= self.scrub.is_save_due(self.now) || self.is_merge_commit_due();
         self.commit_manifest();
         self.start_merge_jobs();
         self.update_merge_pace();
@@ -152,6 +152,10 @@ impl TieredStore {
                 event,
                 Event::Flushed(_) | Event::Merged(_) | Event::ManifestWritten { .. }
             );
+            if matches!(event, Event::Flushed(_) | Event::ManifestWritten { .. }) {
+                self.space.are_shared_files_stale = true;
+                self.merges.forget_idle_shards();
+            }
             match self.apply_event(event) {
                 Err(StoreError::Io(error)) if is_disk_full(&error) => {
                     self.retry_time = Some(self.now + RETRY_DELAY);
@@ -269,11 +273,15 @@ impl TieredStore {
             return;
         }
         let candidate = (self.state.shards.iter())
-            .filter(|shard| !shard.is_deletion_pending() && !shard.cold.is_corrupt)
-            .flat_map(|shard| shard.cold.iterate_runs())
-            .filter(|run| run.filter.get().is_none())
-            .min_by_key(|run| run.descriptor.entry_count)
-            .filter(|run| (self.context.filter_budget).has_room_for(run.descriptor.entry_count));
+            .filter_map(|shard| Some((shard.cold.layers.get_totals().min_unfiltered_count?, shard)))
+            .filter(|(_, shard)| !shard.is_deletion_pending() && !shard.cold.is_corrupt)
+            .min_by_key(|(entry_count, _)| *entry_count)
+            .filter(|(entry_count, _)| self.context.filter_budget.has_room_for(*entry_count))
+            .and_then(|(_, shard)| {
+                let runs = shard.cold.iterate_runs();
+                (runs.filter(|run| run.filter.get().is_none()))
+                    .min_by_key(|run| run.descriptor.entry_count)
+            });
         if let Some(run) = candidate.cloned() {
             let deletion_count = self.state.shards[usize::from(run.shard.0)]
                 .cold

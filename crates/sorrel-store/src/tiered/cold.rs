@@ -6,6 +6,7 @@ use std::time::Duration;
 use sorrel_wire::MailboxId;
 
 use super::layer::{Layer, LayerHeader, MergeId};
+use super::layer_stack::LayerStack;
 use super::marker::Generations;
 use super::policy::{MergePlan, MergeSchedule, Pressure};
 use super::records::RecordTotals;
@@ -16,8 +17,7 @@ use super::summaries::SummaryTable;
 use crate::{MailboxRange, ShardLayout};
 
 pub(super) struct ColdTier {
-    /// Oldest first.
-    pub layers: Vec<Layer>,
+    pub layers: LayerStack,
     /// During a flush, these may include the frozen memtable's changes already.
     pub summaries: SummaryTable,
     pub generations: Generations,
@@ -34,7 +34,7 @@ pub(super) struct ColdTier {
 impl ColdTier {
     pub fn new(layout: ShardLayout, schedule: MergeSchedule) -> Self {
         Self {
-            layers: Vec::new(),
+            layers: LayerStack::default(),
             summaries: SummaryTable::default(),
             generations: Generations::INITIAL,
             cell_count: 0,
@@ -54,10 +54,6 @@ impl ColdTier {
         self.layers.clear();
         self.is_corrupt = false;
         self.deletion_count += 1;
-    }
-
-    pub fn get_disk_bytes(&self) -> u64 {
-        count_disk_bytes(&self.layers)
     }
 
     /// Returns about the most that a merge of `inputs` writes.
@@ -156,7 +152,7 @@ impl ColdTier {
     /// Returns the bytes of removed cells, expired markers and replaced records.
     fn count_garbage_bytes(&self) -> u64 {
         let (mut stored_bytes, mut record_bytes) = (0, 0);
-        for Layer { totals, .. } in &self.layers {
+        for Layer { totals, .. } in self.layers.iter() {
             stored_bytes += totals.cell_count * BODY_BYTES as u64;
             stored_bytes += totals.entry_count * ENTRY_BYTES as u64;
             record_bytes += totals.record_bytes;

@@ -47,6 +47,10 @@ pub(super) struct LayerTotals {
     /// The filter of the only run. Reaching it through that would cost an append two dependent cache
     /// misses per layer.
     pub only_filter: Option<FilterBlocks>,
+    /// The fewest entries in a run without a filter.
+    pub min_unfiltered_count: Option<u32>,
+    /// The file and its size, if it has runs of other shards too.
+    pub shared_file: Option<(RunId, u64)>,
     pub has_seals: bool,
     pub disk_bytes: u64,
     pub largest_run_bytes: u64,
@@ -85,8 +89,7 @@ impl Layer {
 
     /// Returns the layer's file, if that has runs of other shards too.
     pub fn get_shared_file_id(&self) -> Option<RunId> {
-        let descriptor = &self.runs.first()?.descriptor;
-        descriptor.shared_file_bytes.map(|_| descriptor.file_id)
+        Some(self.totals.shared_file?.0)
     }
 
     pub fn get_size(&self) -> LayerSize {
@@ -103,6 +106,10 @@ impl Layer {
         if let [run] = &self.runs[..] {
             totals.only_filter = run.filter.get().map(|filter| filter.blocks.clone());
         }
+        let first_run = self.runs.first().map(|run| &run.descriptor);
+        totals.shared_file = first_run.and_then(|run| Some((run.file_id, run.shared_file_bytes?)));
+        let unfiltered_runs = self.runs.iter().filter(|run| run.filter.get().is_none());
+        totals.min_unfiltered_count = unfiltered_runs.map(|run| run.descriptor.entry_count).min();
         for run in &self.runs {
             let disk_bytes = run.descriptor.get_disk_bytes();
             totals.has_seals |= run.records.has_seals;

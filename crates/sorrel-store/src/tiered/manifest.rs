@@ -78,12 +78,9 @@ impl Manifest {
         self.shards.iter().flat_map(ShardRecord::iterate_runs)
     }
 
-    /// Returns about the space that [`Self::write_file`] needs, with a block per file for its envelope.
-    pub fn estimate_disk_bytes(&self) -> u64 {
-        let size_flavor = postcard::ser_flavors::Size::default();
-        let byte_count: usize =
-            postcard::serialize_with_flavor(self, size_flavor).expect("the manifest serializes");
-        2 * (byte_count.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES) as u64
+    /// Returns about the space that [`Self::write_files`] needs, with a block per file for its metadata.
+    pub fn count_disk_bytes(sealed_bytes: &[u8]) -> u64 {
+        2 * (sealed_bytes.len().next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES) as u64
     }
 
     /// Returns whether the disk can read the file.
@@ -146,6 +143,15 @@ impl Manifest {
         storage_key: &StorageKey,
         nonce: Nonce,
     ) -> io::Result<()> {
+        Self::write_files(file_system, &self.seal_contents(storage_key, nonce))
+    }
+
+    /// The same for the result of [`Self::seal_contents`].
+    pub fn write_files(file_system: &dyn FileSystem, sealed_bytes: &[u8]) -> io::Result<()> {
+        replace_files(file_system, &[FILE_NAME, COPY_FILE_NAME], sealed_bytes)
+    }
+
+    pub fn seal_contents(&self, storage_key: &StorageKey, nonce: Nonce) -> Vec<u8> {
         let header = encode_header(storage_key, FORMAT_VERSION);
         let prefix = [&header[..], &[0; NONCE_BYTES]].concat();
         let mut bytes = postcard::to_extend(self, prefix).expect("the manifest serializes");
@@ -153,8 +159,7 @@ impl Manifest {
         let key = storage_key.derive_key("store manifest", &[]);
         seal_envelope(&key, nonce, &header, &mut bytes[header.len()..]);
         bytes.extend(*blake3::hash(&bytes).as_bytes());
-
-        replace_files(file_system, &[FILE_NAME, COPY_FILE_NAME], &bytes)
+        bytes
     }
 
     /// Makes both files equal to the one that [`Self::read_file`] has read, and returns whether the

@@ -36,6 +36,8 @@ pub(super) struct Merges {
     last_id: MergeId,
     /// The shard that was planned last.
     shard_index: usize,
+    /// Per shard: without pressure, it needs no merge before this time unless its layers change.
+    idle_deadlines: Vec<Duration>,
     /// The size of the last flush.
     pub flush_bytes: u64,
     /// Bytes that merges have written since the store was opened.
@@ -58,6 +60,10 @@ impl Merges {
         self.running_ids != [None; 2]
     }
 
+    pub fn forget_idle_shards(&mut self) {
+        self.idle_deadlines.clear();
+    }
+
     pub fn allocate_id(&mut self) -> MergeId {
         self.last_id.0 += 1;
         self.last_id
@@ -75,6 +81,7 @@ impl TieredStore {
             return;
         };
         if self.merges.written_bytes - self.merges.committed_bytes > budget.max_uncommitted_bytes {
+            self.manifest.next_merge_commit_time = self.now;
             return;
         }
         // While the queue is busy flushes accumulate, and then take one merge.
@@ -90,6 +97,9 @@ impl TieredStore {
         for running_id in &mut self.merges.running_ids {
             running_id.take_if(|id| *id == slice.merge_id);
         }
+        if let Some(time) = self.merges.idle_deadlines.get_mut(slice.shard_index) {
+            *time = Duration::ZERO;
+        }
         if slice.result.is_err() {
             // Its next plan includes the removals that arrive meanwhile, and so writes less.
             (self.state.shards[slice.shard_index].cold).cancel_unstarted_merge(slice.merge_id);
@@ -103,7 +113,7 @@ impl TieredStore {
                 output,
                 &mut self.manifest.obsolete_runs,
             );
-            self.manifest.is_stale = true;
+            self.manifest.has_new_merges = true;
         }
         Ok(())
     }
@@ -115,12 +125,8 @@ impl TieredStore {
         };
         for cold in self.state.shards.iter().map(|shard| &shard.cold) {
             status.max_layer_count = status.max_layer_count.max(cold.layers.len() as u64);
-            for layer in &cold.layers {
-                status.run_count += layer.get_runs().len() as u64;
-            }
-            for (_, inputs) in cold.iterate_merges() {
-                status.debt_bytes += count_disk_bytes(inputs);
-            }
+            status.run_count += cold.layers.get_totals().run_count;
+            status.debt_bytes += cold.layers.get_totals().debt_bytes;
         }
         status
     }
@@ -128,9 +134,15 @@ impl TieredStore {
     /// Visits the shards in turn until one has started a small merge.
     fn plan_merges(&mut self, budget: &mut MergeBudget) {
         let pressure = self.measure_pressure();
-        for _ in 0..self.state.shards.len() {
-            self.merges.shard_index = (self.merges.shard_index + 1) % self.state.shards.len();
-            if self.plan_merge(self.merges.shard_index, pressure, budget)
+        let shard_count = self.state.shards.len();
+        if pressure.space != SpacePressure::None || pressure.has_excess_slots {
+            self.merges.forget_idle_shards();
+        }
+        (self.merges.idle_deadlines).resize(shard_count, Duration::ZERO);
+        for _ in 0..shard_count {
+            self.merges.shard_index = (self.merges.shard_index + 1) % shard_count;
+            if self.now >= self.merges.idle_deadlines[self.merges.shard_index]
+                && self.plan_merge(self.merges.shard_index, pressure, budget)
                 && self.start_slice(false, budget)
             {
                 return;
@@ -149,6 +161,9 @@ impl TieredStore {
         }
         let cold = &mut shard.cold;
         let mut plan = cold.plan_merge(0, self.now, pressure);
+        if plan.is_none() {
+            self.merges.idle_deadlines[shard_index] = cold.schedule.compute_next_tick_time();
+        }
         if plan.is_some_and(|plan| !budget.has_space_for_slice(cold, &cold.layers[plan.start..])) {
             // Otherwise its flushes would accumulate, until the shard refuses deliveries.
             plan = cold.plan_merge(budget.find_fallback_index(cold), self.now, pressure);
@@ -190,7 +205,8 @@ impl TieredStore {
         let is_space_short = self.space.get_pressure() != SpacePressure::None;
         let mut candidates = Vec::new();
         for (shard_index, shard) in self.state.shards.iter().enumerate() {
-            if shard.is_deletion_pending() || shard.cold.is_corrupt {
+            let has_merge = shard.cold.layers.get_totals().has_merge;
+            if !has_merge || shard.is_deletion_pending() || shard.cold.is_corrupt {
                 continue;
             }
             for (index, inputs) in shard.cold.iterate_merges() {
@@ -260,10 +276,7 @@ impl TieredStore {
         for shard in &self.state.shards {
             let layers = &shard.cold.layers;
             allowed_count += MAX_SLOTS_PER_MAILBOX * shard.totals.mailbox_count as usize;
-            slot_count += layers
-                .iter()
-                .map(|layer| layer.totals.slot_count)
-                .sum::<usize>();
+            slot_count += layers.get_totals().slot_count;
             shard_count += u32::from(!layers.is_empty());
         }
         Pressure {

@@ -15,6 +15,7 @@ pub mod inspect;
 mod io_observer;
 mod key_hasher;
 mod layer;
+mod layer_stack;
 mod log;
 mod log_follower;
 mod manifest;
@@ -157,6 +158,7 @@ impl TieredStore {
             || self.repairs.has_work()
             || self.is_building_filter
             || self.manifest.is_stale
+            || self.manifest.has_new_merges
             || self.manifest.is_writing
     }
 

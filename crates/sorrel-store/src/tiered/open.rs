@@ -144,10 +144,11 @@ impl TieredStore {
         });
         let mut manifest = load_manifest(&context, &mut rng)?;
         context.reserve_file.open_and_grow()?;
-        (context.reserve_file).set_manifest_bytes(manifest.estimate_disk_bytes());
+        let manifest_bytes = manifest.seal_contents(&storage_key, rng.random());
+        (context.reserve_file).set_manifest_bytes(Manifest::count_disk_bytes(&manifest_bytes));
         // The previous release would take a newer log frame for damage, and erase the store.
         if manifest.is_outdated {
-            manifest.write_file(&*context.file_system, &storage_key, rng.random())?;
+            Manifest::write_files(&*context.file_system, &manifest_bytes)?;
         }
         let mut repairs = Repairs::default();
         repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
@@ -163,7 +164,7 @@ impl TieredStore {
         for layer in state
             .shards
             .iter_mut()
-            .flat_map(|shard| &mut shard.cold.layers)
+            .flat_map(|shard| shard.cold.layers.iter_mut())
         {
             layer.merge_id = merges.allocate_id();
         }
@@ -185,13 +186,15 @@ impl TieredStore {
             finished_prefetches: VecDeque::new(),
             plan: UpdatePlan::default(),
             scrub: Scrub::new(manifest.scrub_cursor, start_time),
-            space: DiskSpace::default(),
+            space: DiskSpace::create_unmeasured(),
             log_progress: log.poll_progress()?,
             log,
             checkpoint,
             phase: Phase::Idle,
             manifest: ManifestStatus {
                 is_stale: false,
+                has_new_merges: false,
+                next_merge_commit_time: start_time,
                 is_writing: false,
                 started_count: 0,
                 durable_count: 0,

@@ -159,6 +159,13 @@ impl MergeSchedule {
         Some(create_plan(layers, start, level))
     }
 
+    /// Returns the Unix time until which [`Self::plan_merge`] gives the same result for the same arguments.
+    pub fn compute_next_tick_time(&self) -> Duration {
+        let next_tick = self.last_tick.map_or(0, |tick| tick + 1);
+        (self.interval.mul_f64(next_tick as f64))
+            .saturating_sub(self.phase + Duration::from_millis(1))
+    }
+
     /// Returns the highest level whose merge has become due since the last call. Level 0 always is.
     fn poll_due_level(&mut self, unix_time: Duration) -> u8 {
         let tick = (unix_time + self.phase).div_duration_f64(self.interval) as u64;

@@ -241,7 +241,9 @@ impl Shard {
             self.cold.delete_layers(obsolete_runs);
         }
         let create_layer = |run| Layer::new(LayerHeader::from_level(0), vec![Arc::new(run)]);
-        self.cold.layers.extend(run.map(create_layer));
+        if let Some(run) = run {
+            self.cold.layers.push(create_layer(run));
+        }
         self.cold.generations = frozen.generations;
         self.cold.cell_count = frozen.cell_count;
         self.cold.record_totals = frozen.record_totals;

@@ -1,16 +1,16 @@
 //! Disk space accounting. Freeing space takes a flush and a merge, which need space themselves, so
 //! appends stop while that much is still free.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering;
+
+use foldhash::HashMap;
 
 use super::context::Context;
 use super::log::Log;
 use super::policy::SpacePressure;
 use super::reserve_file::WriteClass;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
-use super::shard::Shard;
 use super::state::State;
 use crate::SpaceClass;
 
@@ -59,6 +59,8 @@ pub(super) struct DiskSpace {
     delivery_bytes: u64,
     /// Size of the files that hold several runs, including their runs that are already merged.
     pub shared_file_bytes: u64,
+    /// `shared_file_bytes` takes a pass over all layers, and changes only with a flush or a manifest.
+    pub are_shared_files_stale: bool,
     /// Space to flush the memory tier and to merge the layers of any shard.
     working_bytes: u64,
     margin_bytes: u64,
@@ -76,6 +78,13 @@ pub(super) struct PendingWork {
 }
 
 impl DiskSpace {
+    pub fn create_unmeasured() -> Self {
+        Self {
+            are_shared_files_stale: true,
+            ..Self::default()
+        }
+    }
+
     pub fn measure_disk(
         &self,
         context: &Context,
@@ -91,38 +100,29 @@ impl DiskSpace {
         } = work;
         let log_lengths = [log.files[0].get_length()?, log.files[1].get_length()?];
         let log_bytes = log_lengths[0] + log_lengths[1];
-        let run_bytes: u64 = state
-            .shards
-            .iter()
-            .map(|shard| shard.cold.get_disk_bytes())
-            .sum();
         let free_bytes = context.file_system.get_available_bytes()?;
-        let count_merge_bytes = |shard: &Shard| {
-            // Each input keeps one run that is merged in part, and two slices await a manifest.
-            let layers = shard.cold.layers.iter();
-            let partial_bytes: u64 = layers.map(|layer| layer.totals.largest_run_bytes).sum();
+        let (mut run_bytes, mut shared_run_bytes, mut merge_bytes) = (0, 0, 0);
+        for shard in &state.shards {
+            let totals = shard.cold.layers.get_totals();
+            run_bytes += totals.disk_bytes;
+            shared_run_bytes += totals.shared_run_bytes;
             let live_bytes = count_live_bytes(
                 shard.totals.summary.cell_count,
                 shard.generations.tombstone_counts,
             ) + shard.record_totals.byte_count;
-            live_bytes.min(partial_bytes + 2 * slice_bytes)
-        };
-        let merge_bytes = state
-            .shards
-            .iter()
-            .map(count_merge_bytes)
-            .max()
-            .unwrap_or(0);
-        // A shared file is removed only after merges have copied all of its runs.
-        let layers = state.shards.iter().flat_map(|shard| &shard.cold.layers);
-        let (mut shared_files, mut shared_run_bytes) = (BTreeMap::new(), 0);
-        for run in layers.filter_map(|layer| Some(&layer.get_runs().first()?.descriptor)) {
-            if let Some(file_bytes) = run.shared_file_bytes {
-                shared_files.insert(run.file_id, file_bytes);
-                shared_run_bytes += run.get_disk_bytes();
-            }
+            // Each input keeps one run that is merged in part, and two slices await a manifest.
+            merge_bytes =
+                merge_bytes.max(live_bytes.min(totals.largest_run_bytes + 2 * slice_bytes));
         }
-        let shared_file_bytes: u64 = shared_files.values().sum();
+        // A shared file is removed only after merges have copied all of its runs.
+        let mut shared_file_bytes = self.shared_file_bytes;
+        if self.are_shared_files_stale || self.is_low() {
+            let layers = (state.shards.iter()).flat_map(|shard| shard.cold.layers.iter());
+            let sizes: HashMap<_, _> = layers
+                .filter_map(|layer| layer.totals.shared_file)
+                .collect();
+            shared_file_bytes = sizes.values().sum();
+        }
         let used_bytes =
             log_bytes + run_bytes - shared_run_bytes + shared_file_bytes + import_bytes;
         let reserved_bytes = (memory_bytes + log.get_pending_bytes()) as u64
@@ -154,6 +154,7 @@ impl DiskSpace {
                 .min(margin_bytes / RESERVE_MARGIN_DIVISOR),
             delivery_bytes: self.delivery_bytes,
             shared_file_bytes,
+            are_shared_files_stale: false,
             working_bytes: reserved_bytes.saturating_sub(transient_bytes),
             margin_bytes,
         })

@@ -41,13 +41,16 @@ pub(super) struct ShardTotals {
     pub mailbox_count: u64,
     /// Number of low bits of a mailbox ID that vary within a bucket.
     suffix_bits: u32,
-    /// Empty until the first cell, because a node of a large cluster holds few shards.
+    /// Empty until the first cell, because a node of a large cluster holds few shards. Shared with the
+    /// clones that checkpoints and manifests take of every shard at once.
     #[serde(with = "sparse_buckets")]
-    buckets: Vec<Summary>,
+    buckets: Arc<[Summary]>,
 }
 
 /// Encodes only the nonempty buckets.
 mod sparse_buckets {
+    use std::sync::Arc;
+
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::Summary;
@@ -59,13 +62,13 @@ mod sparse_buckets {
         rows.collect::<Vec<_>>().serialize(output)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Summary>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<[Summary]>, D::Error> {
         let mut buckets = Vec::new();
         for (index, summary) in Vec::<(u8, Summary)>::deserialize(input)? {
             buckets.resize(1 << super::BUCKET_BITS, Summary::default());
             buckets[usize::from(index)] = summary;
         }
-        Ok(buckets)
+        Ok(buckets.into())
     }
 }
 
@@ -175,22 +178,27 @@ impl ShardTotals {
             summary: Summary::default(),
             mailbox_count: 0,
             suffix_bits: u128::BITS - u32::from(layout.get_bit_count()) - BUCKET_BITS,
-            buckets: Vec::new(),
+            buckets: Arc::default(),
         }
     }
 
     #[inline]
     pub fn prefetch_bucket(&self, key: u128) {
+        // The reference count precedes the first bucket.
+        prefetch_index(&self.buckets, 0);
         prefetch_index(&self.buckets, self.get_bucket_index(key));
     }
 
     /// Records that the summary of the mailbox `key` changed from `previous` to `summary`.
     pub fn replace_summary(&mut self, key: u128, previous: Summary, summary: Summary) {
         if self.buckets.is_empty() {
-            self.buckets = vec![Summary::default(); 1 << BUCKET_BITS];
+            self.buckets = [Summary::default(); 1 << BUCKET_BITS].into();
         }
         let bucket_index = self.get_bucket_index(key);
-        for total in [&mut self.buckets[bucket_index], &mut self.summary] {
+        for total in [
+            &mut Arc::make_mut(&mut self.buckets)[bucket_index],
+            &mut self.summary,
+        ] {
             *total += summary;
             *total -= previous;
         }

@@ -28,7 +28,7 @@ const MARKER_FLAG: u32 = 1 << 31;
 const SHADOWING_FLAG: u32 = 1 << 30;
 
 /// Names a file, or selects a run's key. Random, so it has no order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u128);
 
 /// What the manifest records about a run.
