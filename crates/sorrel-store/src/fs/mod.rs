@@ -15,6 +15,7 @@
 //! - Direct I/O may be unsupported, or need more than 4 KiB of alignment. The file then stays
 //!   buffered.
 
+mod aligned_buffer;
 mod disk;
 
 use std::io;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
+pub(crate) use aligned_buffer::AlignedBuffer;
 pub use disk::DiskFileSystem;
 
 /// Alignment of buffers, offsets and lengths in [`Access::Direct`] files.
@@ -97,21 +99,6 @@ pub enum Access {
     DirectRead,
     /// The same for reads and writes.
     Direct,
-}
-
-/// A reusable buffer for [`Access::Direct`] files.
-#[derive(Default)]
-pub(crate) struct AlignedBuffer(Vec<u8>);
-
-impl AlignedBuffer {
-    /// Returns `length` aligned bytes with unspecified contents.
-    pub fn get_slice(&mut self, length: usize) -> &mut [u8] {
-        if self.0.len() < length + BLOCK_BYTES {
-            self.0 = vec![0; length.next_power_of_two() + BLOCK_BYTES];
-        }
-        let start = self.0.as_ptr().align_offset(BLOCK_BYTES);
-        &mut self.0[start..start + length]
-    }
 }
 
 /// Returns whether `error` means that a write may succeed once space is freed.

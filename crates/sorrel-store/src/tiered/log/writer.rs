@@ -36,7 +36,6 @@ pub(super) struct LogWriter {
     /// The last frame has records.
     has_unmarked_tail: bool,
     frame: AlignedBuffer,
-    zeros: AlignedBuffer,
 }
 
 impl LogWriter {
@@ -57,7 +56,6 @@ impl LogWriter {
             storage_key,
             rng,
             frame: AlignedBuffer::default(),
-            zeros: AlignedBuffer::default(),
         })
     }
 
@@ -151,7 +149,9 @@ impl LogWriter {
             let zero_bytes = (end as usize / 4)
                 .next_multiple_of(BLOCK_BYTES)
                 .min(MAX_PREALLOCATION_BYTES);
-            self.file_bytes = match file.write_padding_at(self.zeros.get_slice(zero_bytes), end) {
+            let zeros = self.frame.get_slice(zero_bytes);
+            zeros.fill(0);
+            self.file_bytes = match file.write_padding_at(zeros, end) {
                 Err(error) if is_disk_full(&error) => end,
                 result => result.map(|()| end + zero_bytes as u64)?,
             };

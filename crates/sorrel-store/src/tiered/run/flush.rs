@@ -121,12 +121,13 @@ fn write_memtable(
     memtable: &Memtable,
     writer: &mut RunWriter,
 ) -> Result<(), StoreError> {
-    let entries = memtable.entries.iterate_entries().map(|(key, entry)| {
+    let unsorted_entries = memtable.entries.iterate_entries().map(|(key, entry)| {
         let mailbox_key = u128::from_be_bytes(key.mailbox_id.0);
         let sort_key = (mailbox_key, to_sort_key(&key.cell_id));
         (sort_key, entry.body.as_ref(), entry.marker)
     });
-    let mut entries: Vec<_> = entries.collect();
+    let mut entries = Vec::with_capacity(memtable.entries.get_entry_count());
+    entries.extend(unsorted_entries);
     entries.sort_unstable_by_key(|(sort_key, ..)| *sort_key);
     let mut upcoming_bodies = entries.iter().filter_map(|entry| entry.1).skip(2);
     for mailbox_entries in entries.chunk_by(|left, right| left.0.0 == right.0.0) {
