@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -33,6 +34,7 @@ struct Disk {
     should_fail_sync: bool,
     are_reads_failing: bool,
     blocking_read_count: u64,
+    paused_duration: Duration,
 }
 
 type SharedInode = Arc<Mutex<Inode>>;
@@ -138,6 +140,11 @@ impl SimulatedFileSystem {
     /// Returns the number of reads that have missed the page cache and waited for the disk.
     pub fn count_blocking_reads(&self) -> u64 {
         lock_mutex(&self.0).blocking_read_count
+    }
+
+    /// Returns the total of the pauses that threads have asked for.
+    pub fn get_paused_duration(&self) -> Duration {
+        lock_mutex(&self.0).paused_duration
     }
 
     /// Returns the bytes that reads have put in the page cache.
@@ -360,6 +367,10 @@ impl FileSystem for SimulatedFileSystem {
         disk.durable_entries = disk.entries.clone();
         disk.unsynced_changes.clear();
         Ok(())
+    }
+
+    fn pause_thread(&self, duration: Duration) {
+        lock_mutex(&self.0).paused_duration += duration;
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -158,7 +158,7 @@ impl TieredStore {
             || self.repairs.has_work()
             || self.is_building_filter
             || self.manifest.is_stale
-            || self.manifest.has_new_merges
+            || self.is_merge_commit_due()
             || self.manifest.is_writing
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the stores through their public API.
 
+mod background_work;
 mod cold_reads;
 mod common;
 mod contract;

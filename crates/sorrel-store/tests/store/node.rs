@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sorrel_store::executor::{Executor, TaskQueue};
 use sorrel_store::{
-    Applied, Environment, PrefetchClass, ScrubReport, StorageKey, Store, StoreError, StoreOptions,
-    TieredStore, Update,
+    Applied, Environment, PrefetchClass, ScrubReport, StorageKey, Store, StoreConfig, StoreError,
+    StoreOptions, TieredStore, Update,
 };
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::keys::derive_bytes;
@@ -41,6 +41,15 @@ impl Node {
         options: StoreOptions,
         seed: u64,
     ) -> Result<Self, StoreError> {
+        Self::open_with_config(disk, create_config(), options, seed)
+    }
+
+    pub fn open_with_config(
+        disk: SimulatedFileSystem,
+        config: StoreConfig,
+        options: StoreOptions,
+        seed: u64,
+    ) -> Result<Self, StoreError> {
         let executor = ManualExecutor::default();
         let environment = Environment {
             file_system: Arc::new(disk.clone()),
@@ -48,7 +57,7 @@ impl Node {
             start_time: Duration::from_secs(seed % (1 << 31)),
             seed: derive_bytes("test seed", &[&seed.to_le_bytes()]),
         };
-        let store = TieredStore::open_in(environment, create_config(), STORAGE_KEY, options)?;
+        let store = TieredStore::open_in(environment, config, STORAGE_KEY, options)?;
         Ok(Self {
             store,
             disk,
@@ -61,14 +70,19 @@ impl Node {
     /// unless it is stuck on a full disk.
     pub fn run_seconds(&mut self, second_count: u64) {
         for _ in 0..second_count {
-            self.now += Duration::from_secs(1);
-            for _ in 0..32 {
-                self.store.run_maintenance(self.now).unwrap();
-                self.executor.wait_for_tasks();
-                self.store.poll_durable_position().unwrap();
-                if !self.store.has_background_work() {
-                    break;
-                }
+            self.run_interval(Duration::from_secs(1));
+        }
+    }
+
+    /// The same for one step of `duration`.
+    pub fn run_interval(&mut self, duration: Duration) {
+        self.now += duration;
+        for _ in 0..32 {
+            self.store.run_maintenance(self.now).unwrap();
+            self.executor.wait_for_tasks();
+            self.store.poll_durable_position().unwrap();
+            if !self.store.has_background_work() {
+                break;
             }
         }
     }
