@@ -1,6 +1,7 @@
 //! The API that an app uses.
 
 mod blob_selector;
+mod deleting;
 mod membership;
 mod pruning;
 mod push;

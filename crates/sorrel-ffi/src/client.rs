@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobId, BlobSelector, BlobState, Cursor, DeviceId, InboxEntry, LinkCode, OwnBlob, RelayUrl,
-    SendOptions, SendReceipt,
+    BlobId, BlobSelector, BlobState, Cursor, DeviceId, InboxEntry, LinkCode, OwnBlob, RecordId,
+    RelayUrl, SendOptions, SendReceipt,
 };
 
 use crate::credits::CreditSource;
@@ -115,12 +115,11 @@ impl Client {
         key: Option<String>,
         is_silent: bool,
     ) -> Result<SendReceipt, SorrelError> {
-        let (options, data) = OutgoingBlob {
-            data,
+        let options = SendOptions {
             key,
             is_silent,
-        }
-        .into_parts();
+            ..SendOptions::default()
+        };
         Ok(run_call(self.0.send_with_options(data, options)).await?)
     }
 
@@ -136,15 +135,29 @@ impl Client {
 
     /// Commits all `items` or none, in blobs of up to 24,000 bytes, and returns the receipts of those. A
     /// recipient reads each with `unpack_blob`. If an earlier `send_packed` has used `key`, nothing is sent.
-    #[uniffi::method(default(key = None, is_silent = false))]
+    /// The other options are those of `OutgoingBlob`.
+    #[uniffi::method(default(key = None, is_silent = false, is_retained = false, replaces = []))]
     pub async fn send_packed(
         &self,
         items: Vec<Bytes>,
         key: Option<String>,
         is_silent: bool,
+        is_retained: bool,
+        replaces: Vec<RecordId>,
     ) -> Result<Vec<SendReceipt>, SorrelError> {
-        let options = SendOptions { key, is_silent };
+        let options = SendOptions {
+            key,
+            is_silent,
+            is_retained,
+            replaces,
+        };
         Ok(run_call(self.0.send_packed(items, options)).await?)
+    }
+
+    /// Deletes the blobs `ids`, of any sender, and those that wait as replaced. Once the earlier own blobs are
+    /// sent, each member erases them and gets a `Deletion` entry.
+    pub async fn delete_blobs(&self, ids: Vec<RecordId>) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.delete_blobs(&ids)).await?)
     }
 
     /// Equals one concurrent `send` per blob. Kotlin and Python make their `send` calls share it.
@@ -380,6 +393,15 @@ impl Client {
     ) -> Result<(), SorrelError> {
         let blob = BlobSelector { sender, seq };
         run_timed_call(self.limit_time(time_limit).wait_until_sent(blob)).await
+    }
+
+    /// Waits until the deletions of the earlier `delete_blobs` calls are sent.
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_until_deleted(
+        &self,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        run_timed_call(self.limit_time(time_limit).wait_until_deleted()).await
     }
 
     /// Waits until every recipient has acknowledged blob `seq`. `sender` is as in `get_blob_state`.

@@ -46,16 +46,23 @@ pub struct OutgoingBlob {
     /// The blob wakes no device. It is delivered like any other, at each member's next sync.
     #[uniffi(default = false)]
     pub is_silent: bool,
+    /// No device prunes the blob, or its sender's later ones, until it is deleted or replaced.
+    #[uniffi(default = false)]
+    pub is_retained: bool,
+    /// Blobs to delete once this one is sent. They wait until they number 256 or total 1 MiB, or for `delete_blobs`.
+    #[uniffi(default = [])]
+    pub replaces: Vec<RecordId>,
 }
 
 impl OutgoingBlob {
     pub(crate) fn into_parts(self) -> (sorrel_client::SendOptions, Bytes) {
-        let Self {
-            data,
-            key,
-            is_silent,
-        } = self;
-        (sorrel_client::SendOptions { key, is_silent }, data)
+        let options = sorrel_client::SendOptions {
+            key: self.key,
+            is_silent: self.is_silent,
+            is_retained: self.is_retained,
+            replaces: self.replaces,
+        };
+        (options, self.data)
     }
 }
 
@@ -143,6 +150,19 @@ pub enum InboxContent {
         seq: u64,
         data: Bytes,
         first: BlobId,
+    },
+    /// Blobs that were deleted before the app read their entries. A `Deletion` lists each.
+    Erased {
+        sender: DeviceId,
+        first_seq: u64,
+        last_seq: u64,
+    },
+    /// The app of `sender`, which may be this device, has deleted or replaced the blobs `ids`.
+    Deletion {
+        sender: DeviceId,
+        seq: u64,
+        ids: Vec<RecordId>,
+        is_replacement: bool,
     },
     /// Blobs that every member has said it lacks.
     Lost {

@@ -185,6 +185,25 @@ async def test_packs_small_items_into_few_blobs(tmp_path):
 
 
 @run_async
+async def test_replaces_and_deletes_blobs(tmp_path):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""))
+    old, message = [await client.send(data) for data in (b"old", b"message")]
+    await client.send_batch([OutgoingBlob(data=b"new", is_retained=True, replaces=[old.id])])
+    await client.delete_blobs([message.id])
+    await client.wait_until_deleted()
+
+    assert [blob.data for blob in await client.read_own_blobs()] == [b"new"]
+    contents = [entry.content for entry in await client.read_inbox()]
+    assert [(content.ids, content.is_replacement) for content in contents] == [
+        ([old.id], True),
+        ([message.id], False),
+    ]
+    with pytest.raises(SorrelError.Permanent, match="no blob with id"):
+        await client.delete_blobs(["01" * 56])
+    await client.shutdown()
+
+
+@run_async
 async def test_shuts_down_while_tasks_keep_sending(tmp_path):
     client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
     receipts = []

@@ -110,6 +110,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         OwnHoldings,
         Evictions,
         Answers,
+        HasDeletions,
+        DeletionQueue,
     ]
 };
 
@@ -138,6 +140,10 @@ const ALL_TABLES: &[Table] = {
         FirstBlob,
         Peer,
         Alias,
+        Deletion,
+        ListedRecord,
+        DeletionQueue,
+        QueuedRecord,
     ]
 };
 
@@ -179,7 +185,10 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::PrefixReleases => {
             Fixtures::assert_samples::<ByDevice<delivery::evictions::PrefixRelease>>
         }
-        Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
+        Singleton::DeletionQueue => {
+            assert_tagged_samples::<delivery::deletion_queue::StoredDeletionQueue>
+        }
+        Singleton::PartialHeads | Singleton::HasDeletions => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
@@ -273,7 +282,10 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
 /// Like [`select_singleton_check`]. Returns `None` for a table without one encoded type.
 fn select_table_check(table: Table) -> Option<SampleCheck> {
     Some(match table {
-        Table::Payload | Table::Singleton => return None,
+        Table::Payload | Table::Singleton | Table::QueuedRecord => return None,
+        Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
+        Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
+        Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
         Table::Version => Fixtures::assert_samples::<u32>,
         Table::Identities => Fixtures::assert_samples::<base::identities::Profile>,
         Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
@@ -341,7 +353,12 @@ fn decodes_tagged_statuses() {
 #[test]
 fn decodes_version_2_messages_and_slot_values() {
     let fixtures = Fixtures::new("device-messages", 2);
-    fixtures.assert_samples::<message::RecordBatch>("records.txt");
+    for fixtures in [
+        Fixtures::for_superseded_version("device-messages", 2),
+        Fixtures::new("device-messages", 3),
+    ] {
+        fixtures.assert_samples::<message::RecordBatch>("records.txt");
+    }
     fixtures.assert_samples::<history::Trailer>("trailer.txt");
     fixtures.assert_samples::<history::AliasTrailer>("alias-trailer.txt");
     fixtures.assert_samples::<legacy::v2::EncodedStatus>("status.txt");

@@ -77,6 +77,8 @@ convert_struct!(Status {
 convert_enum! { InboxContent {
     Blob { id, sender, seq, data },
     Deferred { sender, first_seq, last_seq },
+    Erased { sender, first_seq, last_seq },
+    Deletion { sender, seq, ids, is_replacement },
     Backfill { id, sender, seq, data, may_be_duplicate },
     Duplicate { id, sender, seq, data, first },
     Lost { sender, first_seq, last_seq },

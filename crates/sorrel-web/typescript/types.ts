@@ -90,6 +90,10 @@ export type InboxContent =
   | ({ type: "blob" } & StoredBlob)
   /** History that only silent members may have. Each blob follows as a `backfill`, or is `lost`. */
   | ({ type: "deferred" } & BlobRange)
+  /** Blobs that were deleted before the app read their entries. */
+  | ({ type: "erased" } & BlobRange)
+  /** The app of `sender` has deleted or replaced the blobs `ids`. */
+  | { type: "deletion"; sender: string; seq: number; ids: string[]; isReplacement: boolean }
   /** A blob that was reported as deferred or lost. It may follow later blobs of its sender. */
   | ({ type: "backfill"; mayBeDuplicate: boolean } & StoredBlob)
   /** A restored sender has repeated the key and the bytes of the blob `first`. */

@@ -32,7 +32,7 @@ pub enum ErrorKind {
     MembershipRejected,
     /// The device ID is not a member's.
     UnknownDevice,
-    /// This device has no blob with that sequence number.
+    /// This device has no blob with that sequence number or ID.
     UnknownBlob,
     /// The cursor is from another device, is newer than the restored backup, or precedes pruned entries.
     UnknownCursor,
@@ -140,7 +140,10 @@ fn classify_device_error(error: &DeviceError) -> ErrorKind {
         | DeviceError::DeviceWasRemoved { .. }
         | DeviceError::SelfRemoval => ErrorKind::MembershipRejected,
         DeviceError::UnknownDevice { .. } => ErrorKind::UnknownDevice,
-        DeviceError::NotPermitted | DeviceError::NotRemoved { .. } => ErrorKind::NotPermitted,
+        DeviceError::NotPermitted
+        | DeviceError::ForeignRecord { .. }
+        | DeviceError::NotRemoved { .. } => ErrorKind::NotPermitted,
+        DeviceError::UnknownRecord { .. } => ErrorKind::UnknownBlob,
         DeviceError::UnknownCursor => ErrorKind::UnknownCursor,
     }
 }

@@ -13,6 +13,8 @@ from ._generated import sorrel as bindings
 LENGTH = struct.Struct(">i")
 # ID and sender, as hexadecimal digits after their lengths; sequence number, state and repeat flag.
 RECEIPT = struct.Struct(">4x112s4x32sQi?")
+# The silent and retained flags, and the number of replaced blobs.
+OPTIONS = struct.Struct(">??i")
 # Cursor, and the variant of the content.
 ENTRY_HEADER = struct.Struct(">4x32si")
 # ID, sender, sequence number and length of the blob.
@@ -38,7 +40,10 @@ def write_blobs(blobs: list[Any], builder: Any) -> None:
         else:
             key = blob.key.encode()
             parts += (b"\1", LENGTH.pack(len(key)), key)
-        parts.append(b"\1" if blob.is_silent else b"\0")
+        parts.append(OPTIONS.pack(blob.is_silent, blob.is_retained, len(blob.replaces)))
+        for record_id in blob.replaces:
+            encoded_id = record_id.encode()
+            parts += (LENGTH.pack(len(encoded_id)), encoded_id)
     builder.write(b"".join(parts))
 
 

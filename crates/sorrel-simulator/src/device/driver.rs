@@ -24,6 +24,7 @@ pub(super) type SimulatedDevice = Device<ProcessStorage>;
 impl Simulation {
     /// Commits and handles the outputs, with faults.
     pub(super) fn step_process(&mut self, process_id: ProcessId) {
+        self.record_deletions(process_id);
         if self.rng.random_bool(self.faults.crash / 2.0) {
             self.log(
                 "fault",
@@ -63,7 +64,10 @@ impl Simulation {
         operation: impl FnOnce(&mut SimulatedDevice) -> Result<T, DeviceError>,
     ) -> Result<T, DeviceError> {
         let result = operation(&mut self.get_process(process_id).device);
-        let commit_result = self.commit_process(process_id);
+        if let Err(DeviceError::Storage(_)) = result {
+            self.get_process(process_id).device.take_signed_deletions();
+        }
+        let commit_result = self.commit_transaction(process_id);
         result.and_then(|value| commit_result.map(|()| value))
     }
 
@@ -137,11 +141,35 @@ impl Simulation {
     }
 
     pub(super) fn commit_process(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {
+        self.commit_transaction(process_id)?;
+        self.record_deletions(process_id);
+        Ok(())
+    }
+
+    fn record_deletions(&mut self, process_id: ProcessId) {
+        for id in self.get_process(process_id).device.take_signed_deletions() {
+            let result = self.oracle.record_deletion(process_id.device, id);
+            if let Ok(deletion) = result {
+                let (seq, blobs) = (
+                    id.position.seq,
+                    self.oracle.get_blob(deletion).listed_blobs.clone(),
+                );
+                self.log(
+                    "op",
+                    format_args!("{process_id} signs {deletion:?} seq={seq} blobs={blobs:?}"),
+                );
+            }
+            self.enforce(result);
+        }
+    }
+
+    fn commit_transaction(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {
         let now = self.read_clock(self.hosts[process_id.device.0].clock_offset_ms);
         let is_listening = self.hosts[process_id.device.0].push.is_listening;
         let process = self.get_process(process_id);
         process.device.set_listening(is_listening);
-        process.device.commit(now)?;
+        (process.device.commit(now))
+            .inspect_err(|_| drop(process.device.take_signed_deletions()))?;
         let view = read_view(&process.device);
         if std::mem::replace(&mut process.view, view) != view {
             let mailbox_id = process.device.get_mailbox_id();

@@ -24,6 +24,7 @@ pub fn describe_inbox(simulation: &mut Simulation, device: DeviceHandle) -> Stri
             ..
         } => format!("lost {first_seq}-{last_seq}"),
         InboxContent::LostHistory { cause } => format!("{cause:?}"),
+        content => format!("{content:?}"),
     });
     Vec::from_iter(texts).join(", ")
 }

@@ -10,6 +10,7 @@ mod cluster;
 mod copies;
 mod custody;
 mod deferrals;
+mod deletions;
 mod delivery;
 mod departures;
 mod device_faults;

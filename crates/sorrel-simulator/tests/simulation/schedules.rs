@@ -46,6 +46,12 @@ fn delivers_every_blob_although_the_relay_loses_everything() {
 }
 
 #[test]
+fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
+    let summaries = run_seeds(0..100, Profile::Deletion);
+    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 5000);
+}
+
+#[test]
 fn wakes_every_registered_member_after_random_faults() {
     let summaries = run_seeds(0..40, Profile::WakeUps);
     assert!(

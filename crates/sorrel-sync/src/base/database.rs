@@ -61,6 +61,14 @@ pub(crate) enum Table {
     Peer = 51,
     /// Record ID: that ID, and the alias of the record.
     Alias = 52,
+    /// Record ID: a verified deletion, whether or not it is in its stream. Its list is in [`Table::Payload`].
+    Deletion = 60,
+    /// Record ID: what a deletion says of a record that is not stored.
+    ListedRecord = 61,
+    /// Queue index: a record that the app has deleted or replaced, until a deletion lists it.
+    DeletionQueue = 62,
+    /// Record ID: nothing. The record is in [`Table::DeletionQueue`].
+    QueuedRecord = 63,
     // Only until a device of version 1 has drained its old mailboxes.
     /// Arrival index: a cell.
     ImportedCell = 14,
@@ -100,6 +108,8 @@ pub(crate) enum Singleton {
     Deferrals = 63,
     Keys = 64,
     UnprovenRecords = 65,
+    HasDeletions = 66,
+    DeletionQueue = 67,
     ExcludedSenders = 111,
     FirstEpochReplay = 112,
     JoinRequests = 113,

@@ -10,7 +10,7 @@ use crate::base::database::FORMAT_VERSION;
 use crate::base::identity::{DeviceId, MAX_NAME_BYTES};
 use crate::base::limits::MAX_GROUP_DEVICES;
 use crate::base::limits::MAX_KEY_BYTES;
-use crate::base::record::MAX_BLOB_BYTES;
+use crate::base::record::{MAX_BLOB_BYTES, RecordId};
 use crate::base::storage::StorageError;
 use crate::base::timing::{MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 
@@ -71,6 +71,22 @@ pub enum DeviceError {
     BlobTooLarge {
         /// Its length.
         blob_bytes: usize,
+    },
+
+    /// Only a blob that has had an inbox entry, or was sent from this storage, can be deleted or replaced.
+    #[error("this device has no blob with id={id}")]
+    UnknownRecord {
+        /// The given ID.
+        id: RecordId,
+    },
+
+    /// Delete it on its sender, or on a member that may change the roster.
+    #[error(
+        "the blob with id={id} is another device's, and this device was added without the right to change the roster"
+    )]
+    ForeignRecord {
+        /// The given ID.
+        id: RecordId,
     },
 
     /// The idempotency key is too long.

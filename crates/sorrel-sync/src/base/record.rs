@@ -17,6 +17,12 @@ pub const MAX_BLOB_BYTES: usize = 16 * 1024 * 1024;
 /// Largest sequence number that a peer may name. It keeps arithmetic on them from overflowing.
 pub(crate) const MAX_SEQ: u64 = 1 << 48;
 
+/// The bits of a signed length that are not its [`RecordKind`].
+const LENGTH_BITS: u32 = MAX_BLOB_BYTES.ilog2() + 1;
+
+/// The bytes of a signature that identify a record among those with its author and number.
+pub(crate) const SIGNATURE_PREFIX_BYTES: usize = 8;
+
 define_opaque_bytes! {
     /// Covers a record and, through its parent's hash, all its predecessors.
     #[derive(Copy, Default)]
@@ -62,12 +68,24 @@ pub(crate) type PayloadHash = [u8; 32];
 /// Travels with a blob and is pruned with it, so that [`PayloadHash`] cannot confirm a guess.
 pub(crate) type PayloadSalt = [u8; 16];
 
+/// What a record carries. Releases before 0.4.0 have signed only ordinary blobs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    Ordinary = 0,
+    /// A blob that no device prunes until it is deleted.
+    Retained = 1,
+    /// A list of records whose blobs every member erases.
+    Deletion = 2,
+}
+
 /// A record without its blob.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RecordHeader {
     pub author: DeviceId,
     pub parent: Position,
-    pub payload_bytes: u32,
+    /// See [`RecordKind::encode_with_length`].
+    #[serde(rename = "payload_bytes")]
+    pub kind_and_length: u32,
     /// The author's signature of the other fields and the payload hash, so any peer can forward the
     /// record. The record hash covers it, so a valid successor authenticates it too.
     pub signature: Signature,
@@ -105,20 +123,42 @@ impl RecordId {
     }
 }
 
+impl RecordKind {
+    pub fn encode_with_length(self, payload_bytes: usize) -> u32 {
+        (self as u32) << LENGTH_BITS | payload_bytes as u32
+    }
+}
+
 impl RecordHeader {
+    pub fn get_payload_bytes(&self) -> usize {
+        self.kind_and_length as usize % (1 << LENGTH_BITS)
+    }
+
+    pub fn get_kind(&self) -> RecordKind {
+        match self.kind_and_length >> LENGTH_BITS {
+            0 => RecordKind::Ordinary,
+            1 => RecordKind::Retained,
+            _ => RecordKind::Deletion,
+        }
+    }
+
+    pub fn get_signature_prefix(&self) -> [u8; SIGNATURE_PREFIX_BYTES] {
+        std::array::from_fn(|index| self.signature.0[0][index])
+    }
+
     /// Signs the record that follows `parent` in the stream of `identity`.
     pub fn sign(
         identity: &Identity,
         parent: Position,
-        payload_bytes: u32,
+        kind_and_length: u32,
         payload_hash: &PayloadHash,
     ) -> Self {
         let author = identity.device_id;
-        let digest = compute_signed_digest(author, parent, payload_bytes, payload_hash);
+        let digest = compute_signed_digest(author, parent, kind_and_length, payload_hash);
         Self {
             author,
             parent,
-            payload_bytes,
+            kind_and_length,
             signature: identity.signing_key.sign(&digest),
         }
     }
@@ -136,14 +176,15 @@ impl RecordHeader {
     }
 
     pub fn is_within_limits(&self) -> bool {
-        self.payload_bytes as usize <= MAX_BLOB_BYTES
+        self.kind_and_length >> LENGTH_BITS <= RecordKind::Deletion as u32
+            && self.get_payload_bytes() <= MAX_BLOB_BYTES
             && self.parent.seq < MAX_SEQ
             && (self.parent.seq > 0 || self.parent == Position::default())
     }
 
     pub fn verify(&self, payload_hash: &PayloadHash, author_key: &VerifyingKey) -> bool {
         let digest =
-            compute_signed_digest(self.author, self.parent, self.payload_bytes, payload_hash);
+            compute_signed_digest(self.author, self.parent, self.kind_and_length, payload_hash);
         author_key.verify(&digest, &self.signature)
     }
 }
@@ -165,10 +206,10 @@ pub(crate) fn compute_payload_hash(salt: &PayloadSalt, payload: &[u8]) -> Payloa
 fn compute_signed_digest(
     author: DeviceId,
     parent: Position,
-    payload_bytes: u32,
+    kind_and_length: u32,
     payload_hash: &PayloadHash,
 ) -> [u8; 32] {
-    let fields = codec::encode(&(author, parent, payload_bytes, payload_hash));
+    let fields = codec::encode(&(author, parent, kind_and_length, payload_hash));
     derive_bytes("signed record", &[&fields])
 }
 

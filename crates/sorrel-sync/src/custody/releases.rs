@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::database::{Cached, Database, Direction, Singleton, Table};
 use crate::base::identities::Identities;
 use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
 use crate::base::timers::{Timer, Timers};
 use crate::delivery::evictions::EvictionLedger;
 use crate::delivery::transfers::derive_copy_keys;
-use crate::history::{BranchId, History, Watermarks};
+use crate::history::{BranchId, DeletionList, History, StoredRecord, Watermarks};
 use crate::peers::exchange::{Exchange, ObsoleteStatus};
 use crate::peers::holders::{Holders, build_seqs, find_run_end};
 use crate::roster::group::Group;
@@ -53,6 +54,8 @@ enum Cells {
     Answer(Vec<MessageKeys>),
     /// That many leading cells of one original copy, whose upload is unfinished.
     Prefix(Copies, usize),
+    /// The original copies of the own records that a deletion lists, from that index of its list.
+    Erased(RecordId, u64),
 }
 
 /// The copies of the records of one branch with `after_seq < seq <= through_seq`.
@@ -69,7 +72,7 @@ pub(crate) struct Copies {
 
 struct Step {
     task: Task,
-    /// The last record that it releases.
+    /// The last record that it releases, or the next index in a deletion.
     last_seq: u64,
     /// Each with the first epoch in which it can have been uploaded.
     messages: Vec<(u64, MessageKeys)>,
@@ -108,7 +111,7 @@ impl Releases {
             .iter_mut()
             .filter(|(owner_id, _)| is_member(**owner_id))
         {
-            tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
+            tasks.retain(|task| matches!(task.cells, Cells::Status(_) | Cells::Erased(..)));
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
     }
@@ -133,7 +136,12 @@ impl Releases {
 
     pub fn has_copies(&self, owner_id: DeviceId) -> bool {
         let mut tasks = self.tasks.get(&owner_id).into_iter().flatten();
-        tasks.any(|task| matches!(task.cells, Cells::Copies(_) | Cells::Prefix(..)))
+        tasks.any(|task| {
+            matches!(
+                task.cells,
+                Cells::Copies(_) | Cells::Prefix(..) | Cells::Erased(..)
+            )
+        })
     }
 
     /// Returns the highest `through_seq` of the unfinished releases of the branch `id` for `owner_id`, or 0.
@@ -166,6 +174,15 @@ impl Releases {
         self.push_task(owner_id, epochs, Cells::Copies(copies));
     }
 
+    pub fn push_erased(
+        &mut self,
+        owner_id: DeviceId,
+        epochs: RangeInclusive<u64>,
+        deletion_id: RecordId,
+    ) {
+        self.push_task(owner_id, epochs, Cells::Erased(deletion_id, 0));
+    }
+
     pub fn push_answer(&mut self, owner_id: DeviceId, epoch: u64, messages: Vec<MessageKeys>) {
         if !messages.is_empty() {
             self.push_task(owner_id, epoch..=epoch, Cells::Answer(messages));
@@ -194,7 +211,7 @@ impl Releases {
                         self.cancel_task(owner_id, inputs.evictions, context);
                         continue;
                     }
-                    let step = task.build_step(&inputs, context)?;
+                    let step = task.build_step(owner_id, &inputs, context)?;
                     if let Cells::Copies(copies) | Cells::Prefix(copies, _) = task.cells
                         && copies.redeposit.is_none()
                         && !step.messages.is_empty()
@@ -261,6 +278,8 @@ impl Releases {
         let task_count = tasks.len();
         match &mut tasks[0].cells {
             Cells::Status(_) | Cells::Answer(_) | Cells::Prefix(..) => drop(tasks.remove(0)),
+            Cells::Erased(..) if step.messages.is_empty() => drop(tasks.remove(0)),
+            Cells::Erased(_, index) => *index = step.last_seq,
             Cells::Copies(copies) => {
                 copies.after_seq = step.last_seq;
                 if inputs.group.peers.contains_key(&owner_id) && copies.redeposit.is_none() {
@@ -318,12 +337,20 @@ impl Task {
         }
     }
 
-    fn build_step(&self, inputs: &ReleaseInputs, context: &mut Context) -> StorageResult<Step> {
+    fn build_step(
+        &self,
+        owner_id: DeviceId,
+        inputs: &ReleaseInputs,
+        context: &mut Context,
+    ) -> StorageResult<Step> {
         let (messages, last_seq) = match &self.cells {
             Cells::Status(keys) => (vec![(0, keys.clone())], 0),
             Cells::Answer(messages) => (messages.iter().map(|keys| (0, keys.clone())).collect(), 0),
             Cells::Copies(copies) | Cells::Prefix(copies, _) => {
                 copies.list_messages(inputs, &mut context.database)?
+            }
+            &Cells::Erased(id, index) => {
+                list_erased_messages((id, index), owner_id, inputs, &mut context.database)?
             }
         };
         Ok(Step {
@@ -408,4 +435,39 @@ impl Copies {
         }
         Ok((messages, self.through_seq))
     }
+}
+
+/// Like [`Copies::list_messages`], for the own records from `index` of a deletion that `owner_id` has not acknowledged.
+fn list_erased_messages(
+    (deletion_id, mut index): (RecordId, u64),
+    owner_id: DeviceId,
+    inputs: &ReleaseInputs,
+    database: &mut Database,
+) -> StorageResult<(Vec<(u64, MessageKeys)>, u64)> {
+    let (mut messages, mut cell_count) = (Vec::new(), 0);
+    let list = DeletionList::load(deletion_id, database)?;
+    for id in list.iterate_ids().skip(index as usize) {
+        if cell_count >= STEP_CELLS {
+            break;
+        }
+        index += 1;
+        let Some(record) = StoredRecord::load(Table::Record, id, database)? else {
+            continue;
+        };
+        let branch_id = BranchId {
+            author: id.author,
+            index: record.branch_index,
+        };
+        let acknowledged_seq = inputs
+            .history
+            .get_watermarks(branch_id, owner_id)
+            .acknowledged;
+        if record.is_local() && id.position.seq > acknowledged_seq {
+            for keys in derive_copy_keys(&record, None, inputs.identities, inputs.history) {
+                cell_count += keys.cell_count;
+                messages.push((record.get_first_upload_epoch(), keys));
+            }
+        }
+    }
+    Ok((messages, index))
 }

@@ -174,7 +174,8 @@ impl ShareExchange {
                 .max(range.last.seq.saturating_sub(MAX_STATUS_SHARES as u64));
             let mut reader = stream.read_branch(id.index, after_seq, range.last.seq);
             while let Some(record) = reader.read_next(stream, database)? {
-                let is_own = record.id.author == identity.device_id && record.has_payload();
+                let is_own = record.id.author == identity.device_id
+                    && (record.has_payload() || record.is_erased());
                 let own_share = || {
                     Dealer::new(identity, record.id.position.hash).derive_share(identity.device_id)
                 };

@@ -173,6 +173,24 @@ impl Outbox {
             .find(|stream| stream.get_branch_id() == id)
     }
 
+    /// Returns the last own record, under any ID.
+    pub fn find_last_blob(&self, history: &History) -> Option<BlobId> {
+        let ids = self.stored.streams.iter().rev().map(|stream| BlobId {
+            sender: stream.sender,
+            seq: stream.get_head_seq(history),
+        });
+        ids.into_iter().find(|id| id.seq > 0)
+    }
+
+    /// Returns whether the own record `id` and those of earlier IDs are `sent`.
+    pub fn is_sent_through(&self, id: BlobId, history: &History) -> bool {
+        let mut streams = self.stored.streams.iter();
+        let first_open = streams.find(|stream| {
+            stream.sender == id.sender || stream.sent_seq < stream.get_head_seq(history)
+        });
+        first_open.is_some_and(|stream| stream.sender == id.sender && id.seq <= stream.sent_seq)
+    }
+
     pub fn record_send(&mut self, id: BlobId) {
         self.first_own_id.get_or_insert(id);
         self.last_own_id = Some(id);
@@ -408,6 +426,15 @@ impl OwnStream {
             .max(watermarks.acknowledged)
             .max(watermarks.released.min(self.sent_seq));
         uploaded_seq.min(self.get_head_seq(history))
+    }
+
+    /// Records that `peer_id` needs no upload of the records through `seq`, if it needs none through `after_seq`.
+    fn confirm_copies(&mut self, peer_id: DeviceId, after_seq: u64, seq: u64, history: &History) {
+        if (after_seq..seq).contains(&self.get_uploaded_seq(peer_id, history))
+            && let Some(cursor) = self.cursors.get_mut(&peer_id)
+        {
+            cursor.confirmed_seq = seq;
+        }
     }
 
     /// Returns the first and the last record whose copy should be in the current mailbox of `peer_id`.

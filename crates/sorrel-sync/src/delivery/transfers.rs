@@ -223,7 +223,7 @@ impl Transfers {
                         && lacked.iter().any(|lacked| lacked.id == id)
                 })
             };
-            let (mut gained, mut lacked) = (Vec::new(), Vec::new());
+            let (mut gained, mut lacked, mut pruned) = (Vec::new(), Vec::new(), Vec::new());
             for &range in answer
                 .request
                 .ranges
@@ -236,7 +236,16 @@ impl Transfers {
                     history,
                     &mut context.database,
                 )? {
-                    Some(record) => lacked.push(record),
+                    Some(record) => {
+                        lacked.push(record);
+                        if answer.lacked.is_none()
+                            && history
+                                .find_pruned_deletion(&range, &mut context.database)?
+                                .is_some()
+                        {
+                            pruned.push(range);
+                        }
+                    }
                     None => gained.push(range),
                 }
             }
@@ -245,6 +254,7 @@ impl Transfers {
             }
             let answer = self.answers.get_mut(&peer_id).expect("the key was listed");
             let lacked = answer.lacked.get_or_insert(lacked);
+            answer.progress.ranges.extend(pruned);
             for range in gained {
                 lacked.retain(|lacked| lacked.id != range.get_last_id());
                 answer.progress.ranges.extend(omit_outbox(

@@ -8,6 +8,7 @@ mod blockages;
 mod epochs;
 mod heads;
 mod holdings;
+mod own_records;
 mod probes;
 mod receive;
 mod recovery;
@@ -34,6 +35,7 @@ use crate::completeness::Completeness;
 use crate::custody::{
     Custody, PlannerInputs, ReleaseInputs, Releases, ResidueChecks, ShareExchange,
 };
+use crate::delivery::deletion_queue::DeletionQueue;
 use crate::delivery::evictions::EvictionLedger;
 use crate::delivery::outbox::{Outbox, OutboxInputs};
 use crate::delivery::reassembly::Reassembly;
@@ -72,6 +74,7 @@ pub(crate) struct Components {
     pub holdings: Holdings,
     pub handover: HandoverPolls,
     pub outbox: Outbox,
+    pub deletions: DeletionQueue,
     pub exchange: Exchange,
     pub peers: PeerTable,
     pub probes: Probes,
@@ -278,6 +281,7 @@ impl Components {
         self.holdings.transfer_state(database, direction)?;
         self.handover.calls.transfer_state(database, direction)?;
         self.outbox.transfer_state(database, direction)?;
+        self.deletions.transfer_state(database, direction)?;
         self.exchange.transfer_state(database, direction)?;
         self.peers.transfer_state(database, direction)?;
         self.repair.transfer_state(database, direction)?;
@@ -344,6 +348,8 @@ impl Components {
     fn begin_writes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         self.check_own_entry(group, context)?;
         self.apply_replies(group, context);
+        self.sign_deletions(context)?;
+        self.release_erased_copies(group);
         self.announce_push_state(group, context);
         Ok(())
     }
@@ -414,6 +420,7 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         self.links.erase_keys(group, context);
+        self.history.fill_erased_gaps(&self.roster, context)?;
         if is_new_drain {
             (self.completeness).handle_drain(&mut self.history, &mut context.database)?;
             self.request_fork_check(group);

@@ -12,7 +12,7 @@ use crate::base::storage::StorageResult;
 use crate::completeness::SyncState;
 use crate::delivery::outbox::OwnStream;
 use crate::device::components::Components;
-use crate::history::{History, Origin};
+use crate::history::History;
 use crate::roster::{ChangeId, Epoch, Roster};
 
 /// A change since the device was opened.
@@ -323,9 +323,9 @@ fn take_blobs(
     if *reported_seq < through_seq {
         let stream = history.get_stream_of(own_stream.get_branch_id());
         let mut reader = stream.read_branch(0, *reported_seq, through_seq);
-        while let Some(record) = reader.read_next(stream, database)? {
-            if let Origin::Local { key, .. } = record.origin {
-                blobs.push((record.id.position.seq, key));
+        while let Some(mut record) = reader.read_next(stream, database)? {
+            if record.is_local() {
+                blobs.push((record.id.position.seq, record.take_key()));
             }
         }
         *reported_seq = through_seq;

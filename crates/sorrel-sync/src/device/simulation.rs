@@ -11,7 +11,7 @@ use crate::base::error::DeviceError;
 use crate::base::identity::{DeviceId, Secret};
 use crate::base::record::{BlobId, RecordHeader, RecordId, compute_payload_hash};
 use crate::base::storage::Storage;
-use crate::history::{BranchId, Cursor, InboxBounds, StoredContent, StoredRecord};
+use crate::history::{BranchId, Cursor, DeletionList, InboxBounds, StoredContent, StoredDeletion};
 use crate::message::encode_record;
 use crate::message::envelope::MessageKind;
 use crate::roster::{Epoch, Welcome};
@@ -52,11 +52,34 @@ impl<S: Storage> Device<S> {
             .unwrap_or_default()
     }
 
-    /// Returns whether the record and its blob are stored, applied or not.
+    /// Returns the deletions that this process has signed since the last call, also in a failed transaction.
+    pub fn take_signed_deletions(&mut self) -> Vec<RecordId> {
+        std::mem::take(&mut self.context.hooks.deletion_ids)
+    }
+
+    /// Returns the records that a stored deletion lists, and the length of its list.
+    pub fn read_deletion(&mut self, id: RecordId) -> Result<(Vec<RecordId>, usize), DeviceError> {
+        self.transact(|_, context| {
+            let header = StoredDeletion::load_record(id, &mut context.database)?.header;
+            let list = DeletionList::load(id, &mut context.database)?;
+            Ok((list.iterate_ids().collect(), header.get_payload_bytes()))
+        })
+    }
+
+    /// Returns whether the record is stored, applied or not, with its blob or with its deletion.
     pub fn holds_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
-        self.transact(
-            |_, context| Ok(StoredRecord::load_held(id, &mut context.database)?.is_some()),
-        )
+        self.transact(|components, context| {
+            Ok(components
+                .history
+                .load_held(id, &mut context.database)?
+                .is_some())
+        })
+    }
+
+    /// Returns whether the storage has the bytes of the blob `id`.
+    pub fn has_blob_bytes(&mut self, id: RecordId) -> Result<bool, DeviceError> {
+        let key = Key::new(Table::Payload).with_record(id);
+        self.transact(|_, context| Ok(context.database.storage.get(&key)?.is_some()))
     }
 
     /// Counts the stored entries with fragments of messages.
@@ -168,9 +191,13 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Returns the record of the inbox entry at `cursor`, if that is a blob.
-    pub fn find_inbox_record(&mut self, cursor: Cursor) -> Result<Option<RecordId>, DeviceError> {
-        Ok((self.find_inbox_content(cursor)?).and_then(StoredContent::get_record_id))
+    /// Returns the applied record of the stored inbox entry that is `distance` before `cursor`.
+    pub fn find_inbox_record(
+        &mut self,
+        cursor: Cursor,
+        distance: u64,
+    ) -> Result<Option<RecordId>, DeviceError> {
+        Ok((self.find_inbox_content(cursor, distance)?).and_then(StoredContent::get_record_id))
     }
 
     /// Returns the sender and the numbers that the loss of unknown size at `cursor` stands for, if it is
@@ -179,7 +206,7 @@ impl<S: Storage> Device<S> {
         &mut self,
         cursor: Cursor,
     ) -> Result<Option<(DeviceId, RangeInclusive<u64>)>, DeviceError> {
-        Ok(match self.find_inbox_content(cursor)? {
+        Ok(match self.find_inbox_content(cursor, 0)? {
             Some(StoredContent::LostBranch {
                 sender,
                 first_seq,
@@ -189,8 +216,18 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    fn find_inbox_content(&mut self, cursor: Cursor) -> Result<Option<StoredContent>, DeviceError> {
-        self.transact(|_, context| Ok(InboxBounds::find_content(&mut context.database, cursor)?))
+    fn find_inbox_content(
+        &mut self,
+        cursor: Cursor,
+        distance: u64,
+    ) -> Result<Option<StoredContent>, DeviceError> {
+        self.transact(|_, context| {
+            Ok(InboxBounds::find_content(
+                &mut context.database,
+                cursor,
+                distance,
+            )?)
+        })
     }
 
     /// Builds a cell for the member `recipient` with a defective record at the position of the next

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::StoredRecord;
+use super::{DeletionList, StoredRecord};
 use crate::base::database::{Database, Key, Table};
 use crate::base::identity::DeviceId;
 use crate::base::record::{BlobId, RecordId};
@@ -68,6 +68,28 @@ pub enum InboxContent {
         /// The earlier blob, which has had an entry or was sent from this storage.
         first: BlobId,
     },
+    /// Blobs that were deleted before the app read their entries. A `Deletion` lists each.
+    Erased {
+        /// The device that sent them.
+        sender: DeviceId,
+        /// The first one.
+        first_seq: u64,
+        /// The last one.
+        last_seq: u64,
+    },
+    /// The app of a member, or of this device, has deleted or replaced blobs. This device has erased them.
+    ///
+    /// It takes a number of its sender. A restored device can get it out of order, and then once more.
+    Deletion {
+        /// The device that deleted them.
+        sender: DeviceId,
+        /// As in `Blob`.
+        seq: u64,
+        /// The blobs, of any sender.
+        ids: Vec<RecordId>,
+        /// They were replaced by blobs that its sender had sent before.
+        is_replacement: bool,
+    },
     /// Blobs that every member has said it lacks, because their holders are gone or have pruned them.
     Lost {
         /// The device that sent them.
@@ -119,6 +141,13 @@ pub(crate) enum StoredContent {
         id: RecordId,
         first: BlobId,
     },
+    Deletion {
+        id: RecordId,
+    },
+    /// A deletion that is not in its stream.
+    PrunedDeletion {
+        id: RecordId,
+    },
 }
 
 impl InboxContent {
@@ -129,6 +158,8 @@ impl InboxContent {
             | Self::Deferred { sender, .. }
             | Self::Backfill { sender, .. }
             | Self::Duplicate { sender, .. }
+            | Self::Erased { sender, .. }
+            | Self::Deletion { sender, .. }
             | Self::Lost { sender, .. } => Some(sender),
             Self::LostHistory { .. } => None,
         }
@@ -139,32 +170,44 @@ impl InboxContent {
             Self::Blob { data, .. }
             | Self::Backfill { data, .. }
             | Self::Duplicate { data, .. } => Some(data),
-            Self::Deferred { .. } | Self::Lost { .. } | Self::LostHistory { .. } => None,
+            _ => None,
         }
     }
 }
 
 impl StoredContent {
-    /// Returns the record of an entry that has a blob.
+    /// Returns the applied record of an entry that has one.
     pub fn get_record_id(self) -> Option<RecordId> {
         match self {
-            Self::Blob { id, .. } | Self::UnprovenBlob { id } | Self::Duplicate { id, .. } => {
-                Some(id)
-            }
+            Self::Blob { id, .. }
+            | Self::UnprovenBlob { id }
+            | Self::Duplicate { id, .. }
+            | Self::Deletion { id } => Some(id),
             Self::Lost { .. }
             | Self::LostHistory
             | Self::LostBranch { .. }
             | Self::UnsizedLoss(_)
+            | Self::PrunedDeletion { .. }
             | Self::Deferred { .. } => None,
         }
     }
 
     /// Returns the entry as the app gets it, with its blob.
     pub(super) fn load(self, database: &mut Database) -> StorageResult<InboxContent> {
-        let mut load_data = |id| {
-            let key = Key::new(Table::Record).with_record(id);
-            let record: StoredRecord = database.get_required(key)?;
-            record.load_payload(database)
+        let load_record = |id| database.get_required(Key::new(Table::Record).with_record(id));
+        let record: Option<StoredRecord> = self.get_record_id().map(load_record).transpose()?;
+        if let Some(record) = record.as_ref().filter(|record| record.is_erased()) {
+            return Ok(InboxContent::Erased {
+                sender: record.id.author,
+                first_seq: record.id.position.seq,
+                last_seq: record.id.position.seq,
+            });
+        }
+        let mut load_data = || {
+            record
+                .as_ref()
+                .expect("the entry has a record")
+                .load_payload(database)
         };
         Ok(match self {
             Self::Blob {
@@ -174,20 +217,20 @@ impl StoredContent {
                 id,
                 sender: id.author,
                 seq: id.position.seq,
-                data: load_data(id)?,
+                data: load_data()?,
             },
             Self::Blob { id, .. } | Self::UnprovenBlob { id } => InboxContent::Backfill {
                 id,
                 sender: id.author,
                 seq: id.position.seq,
-                data: load_data(id)?,
+                data: load_data()?,
                 may_be_duplicate: matches!(self, Self::UnprovenBlob { .. }),
             },
             Self::Duplicate { id, first } => InboxContent::Duplicate {
                 id,
                 sender: id.author,
                 seq: id.position.seq,
-                data: load_data(id)?,
+                data: load_data()?,
                 first,
             },
             Self::Deferred {
@@ -208,6 +251,15 @@ impl StoredContent {
                 first_seq,
                 last_seq,
             },
+            Self::Deletion { id } | Self::PrunedDeletion { id } => {
+                let list = DeletionList::load(id, database)?;
+                InboxContent::Deletion {
+                    sender: id.author,
+                    seq: id.position.seq,
+                    ids: list.iterate_ids().collect(),
+                    is_replacement: list.is_replacement,
+                }
+            }
             Self::LostHistory => InboxContent::LostHistory {
                 cause: LossCause::Unrecorded,
             },
@@ -268,6 +320,18 @@ impl fmt::Debug for InboxContent {
                 first_seq,
                 last_seq,
             } => write!(formatter, "Lost({sender:?}, {first_seq}..={last_seq})"),
+            Self::Erased {
+                sender,
+                first_seq,
+                last_seq,
+            } => write!(formatter, "Erased({sender:?}, {first_seq}..={last_seq})"),
+            Self::Deletion {
+                sender, seq, ids, ..
+            } => write!(
+                formatter,
+                "Deletion({sender:?}, seq={seq}, id_count={})",
+                ids.len()
+            ),
             Self::LostHistory { cause } => write!(formatter, "LostHistory({cause:?})"),
         }
     }

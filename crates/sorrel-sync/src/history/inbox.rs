@@ -19,6 +19,9 @@ use crate::base::storage::StorageError;
 /// Blob bytes after which one read of the inbox or of own blobs stops.
 pub(crate) const MAX_READ_BYTES: usize = 4 * 1024 * 1024;
 
+/// What an erased blob counts toward [`MAX_READ_BYTES`], which bounds the time of a read.
+const ERASED_ENTRY_BYTES: usize = 256;
+
 /// A position in one device's inbox. An app that stores it together with its own state sees each
 /// blob exactly once.
 ///
@@ -60,6 +63,22 @@ impl Cursor {
             index: self.index + 1,
             history_hash: u64::from_be_bytes(derive_bytes("cursor", &history)),
         }
+    }
+}
+
+impl InboxEntry {
+    /// Extends an `Erased` entry with `next`, and returns whether that is one with the following number.
+    fn merge_erased(&mut self, next: &Self) -> bool {
+        if let InboxContent::Erased {
+            sender, last_seq, ..
+        } = &mut self.content
+            && let InboxContent::Erased { first_seq, .. } = next.content
+            && (next.content.get_sender(), first_seq) == (Some(*sender), *last_seq + 1)
+        {
+            (*last_seq, self.cursor) = (first_seq, next.cursor);
+            return true;
+        }
+        false
     }
 }
 
@@ -116,8 +135,16 @@ impl InboxBounds {
                 entry.ok_or_else(|| describe_missing_entry(previous.index + 1))?;
             previous = cursor;
             let content = content.load(database)?;
-            read_bytes += content.get_data().map_or(0, Bytes::len);
-            entries.push(InboxEntry { cursor, content });
+            read_bytes += match &content {
+                InboxContent::Deletion { ids, .. } => size_of_val(&ids[..]),
+                InboxContent::Erased { .. } => ERASED_ENTRY_BYTES,
+                content => content.get_data().map_or(0, Bytes::len),
+            };
+            let entry = InboxEntry { cursor, content };
+            if !(entries.last_mut()).is_some_and(|last: &mut InboxEntry| last.merge_erased(&entry))
+            {
+                entries.push(entry);
+            }
         }
         Ok(entries)
     }
@@ -137,8 +164,9 @@ impl InboxBounds {
     pub fn find_content(
         database: &mut Database,
         cursor: Cursor,
+        distance: u64,
     ) -> Result<Option<StoredContent>, StorageError> {
-        let entry: Option<StoredEntry> = database.get(get_key(cursor.index))?;
+        let entry: Option<StoredEntry> = database.get(get_key(cursor.index - distance))?;
         Ok(entry.map(|(_, content)| content))
     }
 

@@ -62,7 +62,7 @@ impl History {
     /// Returns the length of a message with `record` alone, after its batch.
     pub fn count_content_bytes(&self, record: &StoredRecord) -> usize {
         let trailer = self.encode_trailer(std::slice::from_ref(record));
-        record.header.payload_bytes as usize + trailer.len()
+        record.header.get_payload_bytes() + trailer.len()
     }
 
     /// Iterates over the known first records of copies, each with its predecessor.

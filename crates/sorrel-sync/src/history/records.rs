@@ -8,10 +8,12 @@ use super::stream::Stream;
 use crate::base::database::{Database, Key, PagedScan, Table};
 use crate::base::identity::{DeviceId, Secret};
 use crate::base::record::{
-    PayloadHash, PayloadSalt, Position, RecordHeader, RecordId, compute_payload_hash,
+    PayloadHash, PayloadSalt, Position, RecordHeader, RecordId, RecordKind, compute_payload_hash,
 };
 use crate::base::shares::Share;
 use crate::base::storage::{StorageError, StorageResult};
+use crate::message::Attachment;
+use crate::roster::Roster;
 
 /// A record without its blob, which is stored apart.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +34,9 @@ pub(crate) struct StoredRecord {
     pub arrived_predecessor: Option<RecordId>,
     #[serde(skip)]
     pub arrived_alias: Option<Box<Alias>>,
+    /// Set in a transfer, for a deletion that does not enter its stream.
+    #[serde(skip)]
+    pub attachment: Option<Attachment>,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +50,12 @@ pub(crate) enum Origin {
     /// The author's own upload, which shows that the author holds it.
     Author,
     Holder,
+    /// A deletion has erased its blob.
+    Erased {
+        deletion_id: RecordId,
+        /// That of `Local`.
+        local_epoch: Option<u64>,
+    },
 }
 
 /// Reads the records on the path of one branch, in order.
@@ -71,6 +82,7 @@ impl StoredRecord {
             branch_index: 0,
             arrived_predecessor: None,
             arrived_alias: None,
+            attachment: None,
         }
     }
 
@@ -82,15 +94,6 @@ impl StoredRecord {
         database.get(Key::new(table).with_record(id))
     }
 
-    /// Loads the record `id`, applied or not, if its blob is stored.
-    pub fn load_held(id: RecordId, database: &mut Database) -> StorageResult<Option<Self>> {
-        let record = match Self::load(Table::Record, id, database)? {
-            None => Self::load(Table::Orphan, id, database)?,
-            record => record,
-        };
-        Ok(record.filter(Self::has_payload))
-    }
-
     pub fn save(&self, table: Table, database: &mut Database) -> StorageResult {
         database.put(self.get_key(table), self)
     }
@@ -99,15 +102,55 @@ impl StoredRecord {
         self.payload_salt.is_some()
     }
 
-    /// Fails unless the stored blob is the one that the record's hash covers.
     /// Returns an epoch before which no mailbox has a copy of this record.
     pub fn get_first_upload_epoch(&self) -> u64 {
+        self.get_local_epoch().unwrap_or(0)
+    }
+
+    /// Returns the deletion that has erased its blob.
+    pub fn get_deletion_id(&self) -> Option<RecordId> {
         match self.origin {
-            Origin::Local { epoch, .. } => epoch,
-            Origin::Author | Origin::Holder => 0,
+            Origin::Erased { deletion_id, .. } => Some(deletion_id),
+            _ => None,
         }
     }
 
+    pub fn is_erased(&self) -> bool {
+        self.get_deletion_id().is_some()
+    }
+
+    /// Forgets its salt and its key. The custody secrets stay, for the release of its copies.
+    pub fn mark_erased(&mut self, deletion_id: RecordId) {
+        self.payload_salt = None;
+        self.origin = Origin::Erased {
+            deletion_id,
+            local_epoch: self.get_local_epoch(),
+        };
+    }
+
+    /// Returns whether the roster has its author's key, and that has signed it.
+    pub fn is_signed(&self, roster: &Roster) -> bool {
+        (roster.get_public_identity(self.id.author)).is_some_and(|author| {
+            self.header
+                .verify(&self.payload_hash, &author.verifying_key)
+        })
+    }
+
+    /// Returns whether whatever authenticates this record authenticates `parent` too. The hash of an erased
+    /// record cannot be computed, so only its deletion vouches for it.
+    pub fn authenticates(&self, parent: &Self) -> bool {
+        self.is_child_of(parent) && (!self.is_erased() || parent.is_erased())
+    }
+
+    fn get_local_epoch(&self) -> Option<u64> {
+        match self.origin {
+            Origin::Local { epoch, .. } => Some(epoch),
+            Origin::Erased { local_epoch, .. } => local_epoch,
+            Origin::Author | Origin::Holder => None,
+        }
+    }
+
+    /// Fails unless the stored blob is the one that the record's hash covers.
     pub fn load_payload(&self, database: &mut Database) -> StorageResult<Bytes> {
         let payload = database.get_required_bytes(self.get_key(Table::Payload))?;
         let hash = compute_payload_hash(&self.payload_salt.unwrap_or_default(), &payload);
@@ -121,7 +164,7 @@ impl StoredRecord {
     }
 
     pub fn is_local(&self) -> bool {
-        matches!(self.origin, Origin::Local { .. })
+        self.get_local_epoch().is_some()
     }
 
     /// Deletes the blob of this applied record, with its salt, its secrets and its key.
@@ -136,7 +179,7 @@ impl StoredRecord {
     pub fn take_key(&mut self) -> Option<String> {
         match &mut self.origin {
             Origin::Local { key, .. } => key.take(),
-            Origin::Author | Origin::Holder => None,
+            _ => None,
         }
     }
 
@@ -165,6 +208,24 @@ impl BranchReader {
 }
 
 impl Stream {
+    /// Loads the record `position`, applied or not, unless it is pruned. An erased record counts with its deletion.
+    pub fn load_held(
+        &self,
+        position: Position,
+        database: &mut Database,
+    ) -> StorageResult<Option<StoredRecord>> {
+        let id = self.get_id(position);
+        let Some(record) = StoredRecord::load(Table::Record, id, database)? else {
+            let orphan = StoredRecord::load(Table::Orphan, id, database)?;
+            return Ok(orphan.filter(|orphan| orphan.has_payload() || orphan.is_erased()));
+        };
+        let is_held = match record.is_erased() || record.header.get_kind() == RecordKind::Deletion {
+            true => position.seq > self.branches[record.branch_index].pruned_seq,
+            false => record.has_payload(),
+        };
+        Ok(is_held.then_some(record))
+    }
+
     /// Reads the records of branch `branch_index` with `after_seq < seq <= through_seq`.
     pub fn read_branch(
         &self,

@@ -73,6 +73,13 @@ impl History {
         })
     }
 
+    /// Stops waiting for the blob of `record`, which is erased.
+    pub(super) fn forget_unproven_record(&mut self, record: &StoredRecord) {
+        if self.awaits_unproven_blob(record) {
+            self.unproven.missing.remove(record);
+        }
+    }
+
     pub(super) fn extend_with_unproven_ranges(
         &self,
         ranges: &mut Vec<RecordRange>,

@@ -36,6 +36,8 @@ pub(crate) struct Hooks {
     pub plaintext_editor: Option<fn(&mut Vec<u8>)>,
     /// `None` until the first [`take_cell_traces`](crate::Device::take_cell_traces), so other users pay nothing.
     pub traces: Option<Vec<CellTrace>>,
+    /// The deletions that this process has signed, while it has `traces`.
+    pub deletion_ids: Vec<RecordId>,
 }
 
 impl Hooks {
@@ -55,6 +57,11 @@ impl Hooks {
                 kind,
             });
         }
+    }
+
+    pub fn trace_deletion(&mut self, id: RecordId) {
+        self.deletion_ids
+            .extend(self.traces.is_some().then_some(id));
     }
 
     pub fn edit_plaintext(&self, plaintext: Bytes) -> Bytes {

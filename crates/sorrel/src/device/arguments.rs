@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand};
 use sorrel_client::{
-    Client, ClientError, ClientOptions, Cursor, DeviceId, OpenError, RelayUrl, StorageKey,
+    Client, ClientError, ClientOptions, Cursor, DeviceId, OpenError, RecordId, RelayUrl, StorageKey,
 };
 use sorrel_net::duration::parse_duration;
 use zeroize::Zeroizing;
@@ -48,6 +48,10 @@ pub enum DeviceCommand {
     Handover(HandoverArguments),
     /// Send a file or standard input to the group, and wait until the relay has stored it.
     Send(SendArguments),
+    /// Delete blobs on every member, and wait until the relay has stored the deletion.
+    ///
+    /// It also deletes the blobs that wait after `send --replaces`.
+    Delete(DeleteArguments),
     /// Sync with the relay and print the inbox.
     Recv(RecvArguments),
     /// Show the members, the outbox by state and recipient, and the missing blobs.
@@ -172,6 +176,24 @@ pub struct SendArguments {
     /// Wake no device for this blob. Each gets it at its next sync.
     #[arg(long)]
     pub silent: bool,
+    /// How long to wait for the relay without any progress.
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// Keep the blob, and this device's later ones, on every member until it is deleted, also after `prune`.
+    #[arg(long)]
+    pub retain: bool,
+    /// Delete this blob once the new one is sent. Replaced blobs wait until they number 256 or total 1 MiB, or for `delete`.
+    #[arg(long, value_name = "ID")]
+    pub replaces: Vec<RecordId>,
+}
+
+#[derive(Debug, Args)]
+pub struct DeleteArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The blobs, by the `id` that `send` or `recv --json` has printed.
+    #[arg(value_name = "ID")]
+    pub ids: Vec<RecordId>,
     /// How long to wait for the relay without any progress.
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
     pub timeout: Duration,

@@ -68,6 +68,24 @@ pub fn write_entry_event(output: &mut impl Write, entry: &InboxEntry) -> io::Res
             first_seq,
             last_seq,
         } => build_range_event("deferred", sender, first_seq, last_seq),
+        InboxContent::Erased {
+            sender,
+            first_seq,
+            last_seq,
+        } => build_range_event("erased", sender, first_seq, last_seq),
+        InboxContent::Deletion {
+            sender,
+            seq,
+            ids,
+            is_replacement,
+        } => json!({
+            "event": "deletion",
+            "cursor": cursor.to_string(),
+            "sender": sender.to_string(),
+            "seq": seq,
+            "ids": Vec::from_iter(ids.iter().map(RecordId::to_string)),
+            "is_replacement": is_replacement,
+        }),
         InboxContent::Lost {
             sender,
             first_seq,
@@ -124,6 +142,24 @@ pub fn write_entry_text(
             last_seq,
             ..
         } => format!("{sender_name} #{first_seq}-{last_seq} lost: no member has these blobs"),
+        InboxContent::Erased {
+            first_seq,
+            last_seq,
+            ..
+        } => format!("{sender_name} #{first_seq}-{last_seq} erased: these blobs were deleted"),
+        InboxContent::Deletion {
+            seq,
+            ids,
+            is_replacement,
+            ..
+        } => {
+            let verb = if *is_replacement {
+                "replaced"
+            } else {
+                "deleted"
+            };
+            format!("{sender_name} #{seq} {verb} blob_count={}", ids.len())
+        }
         InboxContent::LostHistory { cause } => format!("history may be lost: {cause}"),
     };
     writeln!(output, "{}  {text}", entry.cursor)

@@ -34,6 +34,7 @@ impl DeviceCommand {
                 Self::Leave(arguments) => membership::leave_group(arguments).await,
                 Self::Handover(arguments) => handover::hand_over_blobs(arguments).await,
                 Self::Send(arguments) => send::send_blob(arguments).await,
+                Self::Delete(arguments) => send::delete_blobs(arguments).await,
                 Self::Recv(arguments) => inbox::receive_blobs(arguments).await,
                 Self::Status(arguments) => status::print_status(arguments).await,
                 Self::Run(arguments) => run::run_device(arguments).await,

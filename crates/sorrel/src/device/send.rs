@@ -1,4 +1,4 @@
-//! `send`.
+//! `send` and `delete`.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES, SendOptions, SendReceipt};
+use sorrel_client::{Client, ClientError, ConnectError, DeviceError, MAX_BLOB_BYTES, SendOptions};
 
-use super::arguments::SendArguments;
+use super::arguments::{DeleteArguments, SendArguments};
 use super::syncing::{
     ProgressDisplay, flush_before_exit, flush_device, run_until_interrupt, run_until_stall,
     wait_for_credit_command,
@@ -34,12 +34,14 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
         let options = SendOptions {
             key: arguments.key.clone(),
             is_silent: arguments.silent,
+            is_retained: arguments.retain,
+            replaces: arguments.replaces.clone(),
         };
         let receipt = client.send_with_options(data.clone(), options).await?;
         let seq = receipt.seq;
         let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
-        wait_until_sent(client, &receipt, timeout).await.map_err(|error| {
+        wait_for_relay(client, timeout, client.wait_until_sent(&receipt)).await.map_err(|error| {
             anyhow!(
                 "blob seq={seq} is not sent yet: {error}. It stays in the outbox, and is retried \
                  whenever this device is connected"
@@ -55,12 +57,28 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
     arguments.device.run_with_client(command).await
 }
 
-async fn wait_until_sent(
+pub async fn delete_blobs(arguments: DeleteArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        client.delete_blobs(&arguments.ids).await?;
+        let display = ProgressDisplay::start(client, None);
+        (wait_for_relay(client, arguments.timeout, client.wait_until_deleted()).await).map_err(|error| {
+            anyhow!("the deletion is not sent yet: {error}. It is retried whenever this device is connected")
+        })?;
+        // This also releases the copies in the members' mailboxes.
+        flush_before_exit(client).await;
+        drop(display);
+        print_line(format_args!("deleted blob_count={}", arguments.ids.len()))?;
+        wait_for_credit_command(client, arguments.timeout).await;
+        Ok(())
+    };
+    arguments.device.run_with_client(command).await
+}
+
+async fn wait_for_relay(
     client: &Client,
-    receipt: &SendReceipt,
     timeout: Duration,
+    wait: impl Future<Output = Result<(), ClientError>>,
 ) -> anyhow::Result<()> {
-    let wait = client.wait_until_sent(receipt);
     // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
     run_until_interrupt(run_until_stall(
         client,

@@ -8,6 +8,7 @@ mod client_api;
 mod clock;
 mod command_line;
 mod credits;
+mod deletion;
 mod durability;
 mod eviction;
 mod fixtures;

@@ -20,6 +20,16 @@ pub enum Violation {
         sender_id: DeviceId,
         seq: u64,
     },
+    #[error(
+        "unrequested deletion: {device:?} has listed {blob:?}, which its app has neither deleted nor replaced"
+    )]
+    UnrequestedDeletion { device: DeviceHandle, blob: BlobId },
+    #[error("baseless erasure: {device:?} has erased {blob:?}, which no deletion lists")]
+    BaselessErasure { device: DeviceHandle, blob: BlobId },
+    #[error("unerased blob: {device:?} has the bytes of {blob:?}, which is deleted")]
+    UnerasedBlob { device: DeviceHandle, blob: BlobId },
+    #[error("pruned retained blob: {device:?} has pruned {blob:?}, which is not deleted")]
+    PrunedRetainedBlob { device: DeviceHandle, blob: BlobId },
     #[error("duplicate: {device:?} read {blob:?}, which it had already seen")]
     Duplicate { device: DeviceHandle, blob: BlobId },
     #[error("gap: {device:?} read {blob:?} before its predecessor {predecessor:?}")]

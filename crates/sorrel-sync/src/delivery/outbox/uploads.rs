@@ -2,13 +2,14 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use sorrel_wire::codec;
 use sorrel_wire::mailbox::RefusalReason;
 
-use super::{Outbox, OwnStream};
+use super::{Outbox, OwnStream, StoredOutbox};
 use crate::base::identity::{DeviceId, Identity, Secret};
 use crate::base::record::BlobId;
 use crate::base::shares::Dealer;
@@ -26,7 +27,7 @@ use crate::transport::outgoing::{MessageKeys, OutgoingMessage};
 use crate::transport::upload::{RunRequests, Upload, UploadProgress};
 
 /// Size from which a blob that another upload has loaded is worth searching for.
-const SHARED_PAYLOAD_BYTES: u32 = 64 * 1024;
+const SHARED_PAYLOAD_BYTES: usize = 64 * 1024;
 
 pub(super) struct PeerUpload {
     pub upload: Upload<Label>,
@@ -40,6 +41,8 @@ pub(super) struct PeerUpload {
 
 pub(super) struct Label {
     pub id: BlobId,
+    /// The records between this one and `id` are erased, and get no copy.
+    after_seq: u64,
     payload: Bytes,
 }
 
@@ -132,13 +135,11 @@ impl Outbox {
                 context.counters.outbox_steps += 1;
                 self.leases.renew_lease(peer_id, &mut context.timers);
             }
-            while let Some(Label { id, .. }) = peer.upload.pop_confirmed() {
-                let mut streams = self.stored.streams.iter_mut();
-                if let Some(stream) = streams.find(|stream| stream.sender == id.sender)
-                    && stream.get_uploaded_seq(peer_id, history) + 1 == id.seq
-                    && let Some(cursor) = stream.cursors.get_mut(&peer_id)
-                {
-                    cursor.confirmed_seq = id.seq;
+            while let Some(Label { id, after_seq, .. }) = peer.upload.pop_confirmed() {
+                self.stored.confirm_copies(peer_id, after_seq, id, history);
+                if let Some(&Label { id, after_seq, .. }) = peer.upload.iterate_labels().next() {
+                    let seq = id.seq - 1;
+                    (self.stored).confirm_copies(peer_id, after_seq, BlobId { seq, ..id }, history);
                 }
             }
             let refusal = peer.upload.get_last_refusal();
@@ -316,19 +317,39 @@ impl Outbox {
             .iterate_labels()
             .next_back()
             .map(|label| label.id);
+        let mut after_seq = None;
         while self.uploads[&peer_id].upload.has_room()
             && let Some(id) = self.find_next_blob(peer_id, last_id, inputs.history)
         {
+            if last_id
+                .replace(id)
+                .is_some_and(|last| last.sender != id.sender)
+            {
+                after_seq = None;
+            }
             let loaded = match records.entry(id) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(self.load_record(id, inputs, context)?),
+                Entry::Vacant(entry) => match self.load_record(id, inputs, context)? {
+                    Some(loaded) => entry.insert(loaded),
+                    // The recipient gets its deletion instead.
+                    None if self.uploads[&peer_id].upload.is_empty() => {
+                        (self.stored).confirm_copies(peer_id, id.seq - 1, id, inputs.history);
+                        // The next commit advances `sent`.
+                        (context.timers).start(Timer::CustodyPlan, Duration::from_millis(1));
+                        continue;
+                    }
+                    None => {
+                        after_seq.get_or_insert(id.seq - 1);
+                        continue;
+                    }
+                },
             };
             if loaded.payload.is_none() {
                 self.has_deferred = true;
                 break;
             }
-            self.queue_copy(peer_id, loaded, inputs, context);
-            last_id = Some(id);
+            let after_seq = after_seq.take().unwrap_or(id.seq - 1);
+            self.queue_copy(peer_id, (loaded, after_seq), inputs, context);
         }
         let upload = &self.uploads[&peer_id].upload;
         // Each process reports only the refusals that it has met itself.
@@ -343,7 +364,7 @@ impl Outbox {
     fn queue_copy(
         &mut self,
         peer_id: DeviceId,
-        loaded: &LoadedRecord,
+        (loaded, after_seq): (&LoadedRecord, u64),
         inputs: &OutboxInputs,
         context: &mut Context,
     ) {
@@ -389,7 +410,14 @@ impl Outbox {
             }
         }
         let (id, is_first) = (BlobId { sender, seq }, peer.upload.is_empty());
-        peer.upload.push_message(message, Label { id, payload });
+        peer.upload.push_message(
+            message,
+            Label {
+                id,
+                after_seq,
+                payload,
+            },
+        );
         let partial = (self.stored.partial_uploads.get(&peer_id)).filter(|partial| partial.0 == id);
         if is_first && (!is_new || partial.is_some()) {
             peer.upload.resume_message(UploadProgress {
@@ -399,18 +427,22 @@ impl Outbox {
         }
     }
 
+    /// Returns `None` for an erased record.
     fn load_record(
         &self,
         id: BlobId,
         inputs: &OutboxInputs,
         context: &mut Context,
-    ) -> StorageResult<LoadedRecord> {
+    ) -> StorageResult<Option<LoadedRecord>> {
         let stream = inputs
             .history
             .get_stream(id.sender)
             .expect("the blob exists");
         let record = stream.read_record(0, id.seq, &mut context.database)?;
-        let payload_bytes = record.header.payload_bytes;
+        if record.is_erased() {
+            return Ok(None);
+        }
+        let payload_bytes = record.header.get_payload_bytes();
         let uploads = self
             .uploads
             .values()
@@ -420,15 +452,24 @@ impl Outbox {
             .find(|label| label.id == id);
         let payload = match shared {
             Some(label) => Some(label.payload.clone()),
-            None if payload_bytes as usize > context.max_blob_bytes => None,
+            None if payload_bytes > context.max_blob_bytes => None,
             None => Some(record.load_payload(&mut context.database)?),
         };
         let dealer = Dealer::new(inputs.identity, record.id.position.hash);
-        Ok(LoadedRecord {
+        Ok(Some(LoadedRecord {
             record,
             payload,
             dealer,
-        })
+        }))
+    }
+}
+
+impl StoredOutbox {
+    /// See [`OwnStream::confirm_copies`].
+    fn confirm_copies(&mut self, peer_id: DeviceId, after_seq: u64, id: BlobId, history: &History) {
+        if let Some(stream) = (self.streams.iter_mut()).find(|stream| stream.sender == id.sender) {
+            stream.confirm_copies(peer_id, after_seq, id.seq, history);
+        }
     }
 }
 

@@ -239,7 +239,9 @@ fn is_applied(
         .with_integer(header.parent.seq.saturating_add(1));
     let mut records = PagedScan::<StoredRecord>::with_prefix(prefix);
     while let Some((_, record)) = records.read_next(database)? {
-        if record.header.signature == header.signature {
+        let is_stub = record.is_erased()
+            && record.header.get_signature_prefix() == header.get_signature_prefix();
+        if is_stub || record.header.signature == header.signature {
             return Ok(!history.awaits_unproven_blob(&record));
         }
     }

@@ -1,6 +1,6 @@
 //! Selects and packs the records that answer a repair request.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,9 +13,9 @@ use crate::base::record::RecordId;
 use crate::base::shares::Dealer;
 use crate::base::storage::StorageResult;
 use crate::delivery::outbox::Outbox;
-use crate::history::{BranchId, FORK_STEP_LENGTH, History, StoredRecord};
+use crate::history::{BranchId, FORK_STEP_LENGTH, History, StoredDeletion, StoredRecord};
 use crate::message::envelope::MessageKind;
-use crate::message::{LackedRecord, RecordCopy, RecordRange, ShareCopy};
+use crate::message::{Attachment, LackedRecord, RecordCopy, RecordRange, ShareCopy};
 use crate::transport::context::Context;
 use crate::transport::outgoing::OutgoingMessage;
 
@@ -39,16 +39,25 @@ impl Progress {
     ///
     /// A long range is sent from its start, so that the requester applies each message at once. A
     /// short one may start with records that it has, and is sent from its end. A range stays, for
-    /// another process, from a blob on that is too large for this one.
+    /// another process, from a blob on that is too large for this one. An erased record is sent as its deletion.
     pub fn take_records(
         &mut self,
         history: &History,
         context: &mut Context,
     ) -> StorageResult<Vec<StoredRecord>> {
-        let (mut records, mut packed_bytes) = (Vec::new(), 0);
+        let (mut records, mut packed_ids, mut packed_bytes) = (Vec::new(), BTreeSet::new(), 0);
         let database = &mut context.database;
         let mut index = 0;
         'ranges: while let Some(range) = self.ranges.get_mut(index) {
+            while let Some(mut deletion) = history.find_pruned_deletion(range, database)? {
+                if packed_bytes > MAX_PACKED_BYTES {
+                    return Ok(records);
+                }
+                range.after_seq = deletion.id.position.seq;
+                packed_bytes += deletion.header.get_payload_bytes() + RECORD_OVERHEAD_BYTES;
+                deletion.attachment = Some(Attachment::Pruned);
+                records.push(deletion);
+            }
             let is_long = range.last.seq.saturating_sub(range.after_seq) > FORK_STEP_LENGTH;
             // A recovered record is also the base of the branch that its loss report began.
             let last =
@@ -56,6 +65,12 @@ impl Progress {
             let branch_id = last.transpose()?.flatten().map(|record| BranchId {
                 author: range.author,
                 index: record.branch_index,
+            });
+            let is_forked = history.get_stream(range.author).is_some_and(|stream| {
+                stream
+                    .branches
+                    .iter()
+                    .any(|branch| branch.parent_index.is_some())
             });
             let mut reader = branch_id.map(|id| {
                 let stream = history.get_stream_of(id);
@@ -68,26 +83,49 @@ impl Progress {
             while range.after_seq < range.last.seq {
                 let record = match &mut reader {
                     Some((stream, reader)) => reader.read_next(stream, database)?,
-                    None => StoredRecord::load_held(range.get_last_id(), database)?,
+                    None => history.load_held(range.get_last_id(), database)?,
                 };
                 let Some(record) = record else {
                     break;
                 };
-                if record.header.payload_bytes as usize > context.max_blob_bytes {
-                    index += 1;
-                    continue 'ranges;
-                }
-                let record_bytes = record.header.payload_bytes as usize + RECORD_OVERHEAD_BYTES;
-                if !records.is_empty() && packed_bytes + record_bytes > MAX_PACKED_BYTES {
-                    return Ok(records);
+                let (id, parent) = (record.id, record.header.parent);
+                // The long range will bring a later deletion of its own stream.
+                let is_due = |deletion_id: RecordId| {
+                    reader.is_some()
+                        && deletion_id.author == id.author
+                        && (id.position.seq..=range.last.seq).contains(&deletion_id.position.seq)
+                        && !is_forked
+                };
+                let record = match record.get_deletion_id() {
+                    None => Some(record),
+                    Some(deletion_id)
+                        if packed_ids.contains(&deletion_id) || is_due(deletion_id) =>
+                    {
+                        None
+                    }
+                    Some(deletion_id) => Some(StoredRecord {
+                        attachment: Some(Attachment::Listing),
+                        ..StoredDeletion::load_record(deletion_id, database)?
+                    }),
+                };
+                if let Some(record) = record {
+                    let payload_bytes = record.header.get_payload_bytes();
+                    if payload_bytes > context.max_blob_bytes {
+                        index += 1;
+                        continue 'ranges;
+                    }
+                    packed_bytes += payload_bytes + RECORD_OVERHEAD_BYTES;
+                    if !records.is_empty() && packed_bytes > MAX_PACKED_BYTES {
+                        return Ok(records);
+                    }
+                    packed_ids.insert(record.id);
+                    records.push(record);
                 }
                 match reader {
-                    Some(_) => range.after_seq = record.id.position.seq,
-                    None => range.last = record.header.parent,
+                    Some(_) => range.after_seq = id.position.seq,
+                    None => range.last = parent,
                 }
-                packed_bytes += record_bytes;
-                self.last_sent = Some(record.id);
-                records.push(record);
+                self.last_sent = Some(id);
             }
             self.ranges.remove(index);
         }
@@ -102,7 +140,7 @@ pub(super) fn find_lacked_record(
     history: &History,
     database: &mut Database,
 ) -> StorageResult<Option<LackedRecord>> {
-    if StoredRecord::load_held(id, database)?.is_some() {
+    if history.load_held(id, database)?.is_some() {
         return Ok(None);
     }
     let branch_id = history.locate_record(id, database)?;
@@ -161,6 +199,7 @@ pub(super) fn pack_records(
             header: record.header,
             payload_salt: record.payload_salt.unwrap_or_default(),
             share: match &record.share {
+                _ if record.attachment.is_some() => record.attachment.map(ShareCopy::Attached),
                 _ if record.id.author == identity.device_id => Some(ShareCopy::Own(own_share())),
                 share => share.clone().map(ShareCopy::Forwarded),
             },
@@ -183,15 +222,17 @@ pub(super) fn pack_records(
     payloads.push(inputs.history.encode_trailer(records));
     let message = OutgoingMessage::new(MessageKind::Transfer, secret, payloads);
     #[cfg(feature = "simulation")]
-    context.hooks.trace_message(
-        &message.keys,
-        inputs.group.get_address(peer_id),
-        records
-            .iter()
-            .map(|record| record.id)
-            .max()
-            .expect("a message has a record"),
-        crate::transport::hooks::UploadKind::Answer,
-    );
+    if let Some(id) = (records.iter())
+        .filter_map(|record| record.attachment.is_none().then_some(record.id))
+        .max()
+    {
+        let (address, kind) = (
+            inputs.group.get_address(peer_id),
+            crate::transport::hooks::UploadKind::Answer,
+        );
+        context
+            .hooks
+            .trace_message(&message.keys, address, id, kind);
+    }
     Ok(message)
 }

@@ -240,7 +240,15 @@ impl Transfers {
         while let Some(mut window) = self.take_window(owner_id, evictions, inputs, context)? {
             let is_inspected = !awaits_probe && window.inspection.poll(inputs.roster, context)?;
             let mut section = window.section.clone();
-            let missing_seq = window.inspection.find_missing_seq(section.seqs.start);
+            let mut missing_seq = window.inspection.find_missing_seq(section.seqs.start);
+            // A deletion may have erased it since the window began.
+            while let Some(seq) = missing_seq.filter(|_| is_inspected)
+                && (section.source)
+                    .read_first(seq - 1..seq, inputs.history, &mut context.database)?
+                    .is_none()
+            {
+                missing_seq = window.inspection.find_missing_seq(seq);
+            }
             self.redeposit_state.windows.insert(owner_id, window);
             if !is_inspected {
                 self.redeposit_state.waiting_ids.insert(owner_id);
@@ -424,7 +432,7 @@ impl Transfers {
 }
 
 impl Source {
-    /// Reads its first record in `seqs`.
+    /// Reads its first record in `seqs` that has a blob.
     fn read_first(
         self,
         seqs: Range<u64>,
@@ -434,7 +442,13 @@ impl Source {
         match self {
             Self::Branch(id) => {
                 let stream = history.get_stream_of(id);
-                (stream.read_branch(id.index, seqs.start, seqs.end)).read_next(stream, database)
+                let mut records = stream.read_branch(id.index, seqs.start, seqs.end);
+                while let Some(record) = records.read_next(stream, database)? {
+                    if !record.is_erased() {
+                        return Ok(Some(record));
+                    }
+                }
+                Ok(None)
             }
             Self::Orphans(author) => {
                 let mut orphans = history
@@ -489,11 +503,11 @@ impl Window {
                 seqs.end = through_seq;
                 break;
             };
-            if record.header.payload_bytes as usize > context.max_blob_bytes {
+            if record.header.get_payload_bytes() > context.max_blob_bytes {
                 break;
             }
             inspection.push_record(&record, section.number, inputs);
-            let cell_count = record.header.payload_bytes as usize / FRAGMENT_BYTES;
+            let cell_count = record.header.get_payload_bytes() / FRAGMENT_BYTES;
             room_cells = room_cells.saturating_sub(cell_count.max(MIN_RECORD_CELLS));
             seqs.end = record.id.position.seq;
         }

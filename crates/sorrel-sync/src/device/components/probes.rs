@@ -157,7 +157,9 @@ impl Components {
                 .history
                 .get_stream_of(stream.get_branch_id())
                 .read_record(0, seq, &mut context.database)?;
-            cell_ids.push(self.derive_first_cell_id(&record, group.get_address(peer_id)));
+            if !record.is_erased() {
+                cell_ids.push(self.derive_first_cell_id(&record, group.get_address(peer_id)));
+            }
         }
         cell_ids.dedup();
         Ok(cell_ids)

@@ -332,6 +332,7 @@ fn convert_record(old: v1::StoredRecord) -> StoredRecord {
         branch_index: old.branch_index,
         arrived_predecessor: None,
         arrived_alias: None,
+        attachment: None,
     }
 }
 

@@ -85,7 +85,7 @@ impl ImportedRecord {
         let (mut start, mut oversized_count) = (Key::new(Table::ImportedRecord), 0);
         let end = start.get_prefix_end();
         while let Some((key, imported)) = context.database.scan::<Self>(start, end, 1)?.pop() {
-            let blob_bytes = imported.record.header.payload_bytes as usize;
+            let blob_bytes = imported.record.header.get_payload_bytes();
             oversized_count += u64::from(blob_bytes > context.max_blob_bytes);
             start = key.get_successor();
         }
@@ -168,7 +168,7 @@ pub(super) fn apply_records(
             continue;
         }
         if is_known(id) && (imported.is_accepted || is_valid(id)) {
-            let payload = match imported.payload.len() == record.header.payload_bytes as usize {
+            let payload = match imported.payload.len() == record.header.get_payload_bytes() {
                 true => imported.payload,
                 false => database.get_required_bytes(payload_key)?,
             };

@@ -1,4 +1,4 @@
-//! The input of `run`: lines become sends, in their order.
+//! The input of `run`: lines become sends and deletions, in their order.
 
 use std::io::{self, BufRead, Read};
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
 use serde::Deserialize;
 use serde_json::Value;
-use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend, SendOptions};
+use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend, RecordId, SendOptions};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -40,12 +40,24 @@ enum Request {
         data: String,
         #[serde(default)]
         silent: bool,
+        #[serde(default)]
+        retain: bool,
+        #[serde(default)]
+        replaces: Vec<String>,
+    },
+    Delete {
+        ids: Vec<String>,
     },
 }
 
+#[derive(Debug, PartialEq)]
+enum Operation {
+    Send(SendOptions, Vec<u8>),
+    Delete(Vec<RecordId>),
+}
+
 struct QueuedSend {
-    options: SendOptions,
-    data: Vec<u8>,
+    operation: Operation,
     _read_ahead_bytes: OwnedSemaphorePermit,
 }
 
@@ -97,13 +109,18 @@ async fn read_lines(
             }
         };
         match request {
-            Ok((options, data)) => {
-                let request_bytes = data.len() + options.key.as_ref().map_or(0, String::len);
+            Ok(operation) => {
+                let request_bytes = match &operation {
+                    Operation::Send(options, data) => {
+                        let key_bytes = options.key.as_ref().map_or(0, String::len);
+                        data.len() + key_bytes + size_of_val(&options.replaces[..])
+                    }
+                    Operation::Delete(ids) => size_of_val(&ids[..]),
+                };
                 let permits =
                     Arc::clone(&read_ahead_bytes).acquire_many_owned(request_bytes as u32);
                 let send = QueuedSend {
-                    options,
-                    data,
+                    operation,
                     _read_ahead_bytes: permits.await.expect("the semaphore is never closed"),
                 };
                 let _ = sends.send(send).await;
@@ -127,6 +144,11 @@ async fn submit_sends(
         let result = client.start_send_with_options(data, options).await;
         report_outcome(key, result.map_err(|error| error.to_string())).await;
     };
+    let delete_blobs = async |ids: Vec<RecordId>| {
+        if let Err(error) = client.delete_blobs(&ids).await {
+            report_outcome(None, Err(error.to_string())).await;
+        }
+    };
     let mut addition = pin!(client.wait_until_added());
     loop {
         let send = tokio::select! {
@@ -140,9 +162,15 @@ async fn submit_sends(
             }
             break;
         };
-        if let Err(error) = spool.push_send(&send.options, &send.data) {
-            let message = format!("cannot store the send until this device is added: {error}");
-            report_outcome(send.options.key, Err(message)).await;
+        match send.operation {
+            Operation::Send(options, data) => {
+                if let Err(error) = spool.push_send(&options, &data) {
+                    let message =
+                        format!("cannot store the send until this device is added: {error}");
+                    report_outcome(options.key, Err(message)).await;
+                }
+            }
+            Operation::Delete(ids) => delete_blobs(ids).await,
         }
     }
     loop {
@@ -157,7 +185,10 @@ async fn submit_sends(
     }
     drop(spool);
     while let Some(send) = sends.recv().await {
-        submit_send(send.options, send.data).await;
+        match send.operation {
+            Operation::Send(options, data) => submit_send(options, data).await,
+            Operation::Delete(ids) => delete_blobs(ids).await,
+        }
     }
 }
 
@@ -182,8 +213,8 @@ fn read_line(input: &mut impl BufRead) -> io::Result<Line> {
 
 type Parsed<T> = (Option<String>, T);
 
-/// Returns the options with the blob, or the key with the error message.
-fn parse_request(line: &[u8]) -> Result<(SendOptions, Vec<u8>), Parsed<String>> {
+/// Returns the operation, or the key with the error message.
+fn parse_request(line: &[u8]) -> Result<Operation, Parsed<String>> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
     let value: Value = serde_json::from_slice(line)
         .map_err(|error| (None, format!("the line is not JSON: {error}")))?;
@@ -191,16 +222,39 @@ fn parse_request(line: &[u8]) -> Result<(SendOptions, Vec<u8>), Parsed<String>> 
         return Err((None, "the line is not a JSON object".into()));
     }
     let reported_key = value["key"].as_str().map(str::to_owned);
-    let Request::Send {
-        key,
-        data,
-        silent: is_silent,
-    } = serde_json::from_value(value)
-        .map_err(|error| (reported_key, format!("invalid request: {error}")))?;
-    match STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], "")) {
-        Ok(data) => Ok((SendOptions { key, is_silent }, data)),
-        Err(error) => Err((key, format!("data is not base64: {error}"))),
-    }
+    let convert_request = |request| match request {
+        Request::Send {
+            key,
+            data,
+            silent,
+            retain,
+            replaces,
+        } => {
+            let options = SendOptions {
+                key,
+                is_silent: silent,
+                is_retained: retain,
+                replaces: parse_ids(replaces)?,
+            };
+            let data = STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], ""));
+            Ok(Operation::Send(
+                options,
+                data.map_err(|error| format!("data is not base64: {error}"))?,
+            ))
+        }
+        Request::Delete { ids } => parse_ids(ids).map(Operation::Delete),
+    };
+    (serde_json::from_value(value).map_err(|error| format!("invalid request: {error}")))
+        .and_then(convert_request)
+        .map_err(|message| (reported_key, message))
+}
+
+fn parse_ids(ids: Vec<String>) -> Result<Vec<RecordId>, String> {
+    let ids = ids.iter().map(|id| {
+        id.parse()
+            .map_err(|error| format!("invalid request: {error}"))
+    });
+    ids.collect()
 }
 
 #[cfg(test)]
@@ -229,7 +283,12 @@ mod tests {
             .block_on(read_lines(input, sends, outcomes));
         let sends = std::iter::from_fn(|| send_receiver.try_recv().ok());
         (
-            sends.map(|send| (send.options.key, send.data)).collect(),
+            sends
+                .filter_map(|send| match send.operation {
+                    Operation::Send(options, data) => Some((options.key, data)),
+                    Operation::Delete(_) => None,
+                })
+                .collect(),
             outcome_receiver.len(),
         )
     }
@@ -260,13 +319,30 @@ mod tests {
     }
 
     #[test]
-    fn parses_the_silent_flag() {
-        for (field, is_silent) in [("", false), (r#","silent":true"#, true)] {
-            let line = format!(r#"{{"op":"send","data":""{field}}}"#);
-            assert_eq!(
-                parse_request(line.as_bytes()).unwrap().0.is_silent,
-                is_silent
-            );
+    fn parses_the_options_of_a_send_and_a_deletion() {
+        let id = "01".repeat(56);
+        let ids = vec![id.parse().unwrap()];
+        let options = SendOptions {
+            key: None,
+            is_silent: true,
+            is_retained: true,
+            replaces: ids.clone(),
+        };
+        let send =
+            json!({"op": "send", "data": "", "silent": true, "retain": true, "replaces": [id]});
+        for (request, expected) in [
+            (
+                json!({"op": "send", "data": ""}),
+                Some(Operation::Send(SendOptions::default(), vec![])),
+            ),
+            (send, Some(Operation::Send(options, vec![]))),
+            (
+                json!({"op": "delete", "ids": [id]}),
+                Some(Operation::Delete(ids)),
+            ),
+            (json!({"op": "delete", "ids": ["01"]}), None),
+        ] {
+            assert_eq!(parse_request(request.to_string().as_bytes()).ok(), expected);
         }
     }
 

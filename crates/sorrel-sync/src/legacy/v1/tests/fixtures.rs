@@ -246,7 +246,7 @@ fn decodes_version_1_messages() {
     assert_fields(name("status.txt"), |status| describe_status(&status));
     assert_fields(name("records.txt"), |batch: v1::RecordBatch| {
         let (header, _, _) = batch.records[0];
-        vec![format!("payload_bytes:{}", header.payload_bytes)]
+        vec![format!("payload_bytes:{}", header.get_payload_bytes())]
     });
 }
 

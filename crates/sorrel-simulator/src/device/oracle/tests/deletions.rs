@@ -1,0 +1,59 @@
+//! Each check of deletions rejects a false report.
+
+use super::*;
+
+#[test]
+fn rejects_a_deletion_without_a_call_or_before_its_replacement_is_sent() {
+    let (mut simulation, [author, _]) = send_to_dormant_device();
+    let (oracle, blobs) = (&mut simulation.oracle, [BlobId(0)]);
+
+    let result = oracle.check_deletion(author, &blobs);
+    assert!(matches!(result, Err(Violation::UnrequestedDeletion { .. })));
+    oracle.record_deletion_request(author, &blobs);
+    let result = oracle.check_deletion(author, &blobs);
+    assert!(matches!(result, Err(Violation::PrematureSent { .. })));
+}
+
+#[test]
+fn rejects_the_erasure_of_a_blob_that_no_deletion_lists() {
+    let (simulation, [_, recipient]) = send_to_dormant_device();
+    let result = simulation.oracle.check_erasure(recipient, BlobId(0));
+    assert!(matches!(result, Err(Violation::BaselessErasure { .. })));
+}
+
+#[test]
+fn rejects_a_deletion_entry_while_the_device_has_the_bytes() {
+    let (mut simulation, [author, recipient]) = send_to_dormant_device();
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(recipient, Presence::Asleep);
+    simulation.delete_blobs(author, &[BlobId(0)]);
+
+    let (sender, ids) = (
+        simulation.get_device_id(author),
+        [simulation.oracle.blobs[0].record_id],
+    );
+    let content = InboxContent::Deletion {
+        sender,
+        seq: 3,
+        ids: ids.into(),
+        is_replacement: false,
+    };
+    let result = check_content(&mut simulation, recipient, content);
+    assert!(matches!(result, Err(Violation::UnerasedBlob { .. })));
+}
+
+#[test]
+fn rejects_the_pruning_of_a_retained_blob() {
+    let (mut simulation, [author, recipient]) = send_to_dormant_device();
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_until_converged();
+    simulation.oracle.mark_retained(BlobId(0));
+
+    let prune = |simulation: &mut Simulation, _| simulation.oracle.check_pruning(author);
+    let result = simulation.call_device(author, |device| device.prune(None), prune);
+    assert!(matches!(
+        result.unwrap(),
+        Err(Violation::PrunedRetainedBlob { .. })
+    ));
+}

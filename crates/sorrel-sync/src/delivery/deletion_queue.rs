@@ -1,0 +1,138 @@
+//! The blobs that the app has deleted or replaced, until a signed deletion lists them.
+//!
+//! A deletion is signed only once every own blob from before its call is `sent`. A member that erases a blob
+//! therefore gets its replacement, whatever happens to this device.
+
+use std::collections::VecDeque;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::base::encoding::{Tagged, positional};
+use crate::base::record::{BlobId, RecordId};
+use crate::base::storage::StorageResult;
+use crate::history::{MAX_LISTED_RECORDS, StoredRecord};
+
+/// Replaced blobs wait until they have this size or fill a deletion, because each deletion costs a cell per member.
+const MAX_WAITING_BYTES: usize = 1024 * 1024;
+
+#[derive(Default)]
+pub(crate) struct DeletionQueue {
+    stored: Cached<StoredDeletionQueue, Tagged>,
+}
+
+#[derive(Default, Serialize, Deserialize, Encode, Decode)]
+pub(crate) struct StoredDeletionQueue {
+    #[n(0)]
+    first_index: u64,
+    /// The records from here on wait for further ones.
+    #[n(1)]
+    waiting_index: u64,
+    #[n(2)]
+    end_index: u64,
+    #[n(3)]
+    waiting_bytes: usize,
+    /// The own deletions that are not `sent`, in order. The copies of their blobs are released then.
+    #[cbor(n(4), with = "positional")]
+    unsent_ids: VecDeque<RecordId>,
+}
+
+/// A value of [`Table::DeletionQueue`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct QueuedRecord {
+    pub id: RecordId,
+    /// The last own blob at the time of the call.
+    pub last_own_id: Option<BlobId>,
+    pub is_replacement: bool,
+}
+
+impl DeletionQueue {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        (self.stored).transfer_state(database, Singleton::DeletionQueue, direction)
+    }
+
+    /// Counts the records that wait only for own blobs to be `sent`.
+    pub fn count_due(&self) -> u64 {
+        self.stored.waiting_index - self.stored.first_index
+    }
+
+    /// Queues a blob of `payload_bytes`, unless it is queued already.
+    pub fn push_record(
+        &mut self,
+        record: QueuedRecord,
+        payload_bytes: usize,
+        database: &mut Database,
+    ) -> StorageResult {
+        let marker_key = Key::new(Table::QueuedRecord).with_record(record.id);
+        if database.get::<()>(marker_key)?.is_some() {
+            return Ok(());
+        }
+        let stored = &mut *self.stored;
+        database.put(marker_key, &())?;
+        database.put(get_key(stored.end_index), &record)?;
+        stored.end_index += 1;
+        stored.waiting_bytes += payload_bytes;
+        if stored.end_index - stored.waiting_index >= MAX_LISTED_RECORDS as u64
+            || stored.waiting_bytes >= MAX_WAITING_BYTES
+        {
+            self.make_due();
+        }
+        Ok(())
+    }
+
+    pub fn make_due(&mut self) {
+        (self.stored.waiting_index, self.stored.waiting_bytes) = (self.stored.end_index, 0);
+    }
+
+    /// Removes the records of the next deletion, if the own blobs through each one's call satisfy `is_sent`.
+    /// Returns those that are not erased yet, and whether they were replaced.
+    pub fn pop_records(
+        &mut self,
+        is_sent: impl Fn(BlobId) -> bool,
+        database: &mut Database,
+    ) -> StorageResult<Option<(Vec<StoredRecord>, bool)>> {
+        let first_index = self.stored.first_index;
+        let end_index = first_index + self.count_due().min(MAX_LISTED_RECORDS as u64);
+        if first_index == end_index {
+            return Ok(None);
+        }
+        let last: QueuedRecord = database.get_required(get_key(end_index - 1))?;
+        if !last.last_own_id.is_none_or(is_sent) {
+            return Ok(None);
+        }
+        let (mut records, mut is_replacement) = (Vec::new(), None);
+        for index in first_index..end_index {
+            let queued: QueuedRecord = database.get_required(get_key(index))?;
+            if *is_replacement.get_or_insert(queued.is_replacement) != queued.is_replacement {
+                break;
+            }
+            database.delete(get_key(index))?;
+            database.delete(Key::new(Table::QueuedRecord).with_record(queued.id))?;
+            self.stored.first_index += 1;
+            let record: StoredRecord =
+                database.get_required(Key::new(Table::Record).with_record(queued.id))?;
+            records.extend((!record.is_erased()).then_some(record));
+        }
+        Ok(is_replacement.map(|is_replacement| (records, is_replacement)))
+    }
+
+    pub fn record_signed(&mut self, id: RecordId) {
+        self.stored.unsent_ids.push_back(id);
+    }
+
+    /// Returns each own deletion once, when it satisfies `is_sent`.
+    pub fn pop_sent(&mut self, is_sent: impl Fn(BlobId) -> bool) -> Option<RecordId> {
+        let id = *self.stored.unsent_ids.front()?;
+        let (sender, seq) = (id.author, id.position.seq);
+        is_sent(BlobId { sender, seq }).then(|| self.stored.unsent_ids.pop_front())?
+    }
+}
+
+fn get_key(index: u64) -> Key {
+    Key::new(Table::DeletionQueue).with_integer(index)
+}

@@ -1,0 +1,384 @@
+//! Deletions: signed lists of records whose blobs every member erases.
+//!
+//! An erased record keeps its position, so streams have no gaps. A device that has never had it builds a *stub*
+//! from the list, once the record ends a gap. A deletion takes effect when its signature is verified, also
+//! behind a gap, which may be one that only it can close. It is kept for good, and a holder *attaches* it to a
+//! transfer instead of each record that it lists.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
+use sorrel_wire::signature::Signature;
+
+use super::content::StoredContent;
+use super::keys::INDEXED_HASH_BYTES;
+use super::{History, Origin, StoredRecord};
+use crate::base::database::{Database, Key, Table};
+use crate::base::identity::DeviceId;
+use crate::base::record::{
+    Position, RecordHash, RecordHeader, RecordId, RecordKind, SIGNATURE_PREFIX_BYTES,
+};
+use crate::base::storage::StorageResult;
+use crate::message::{Attachment, RecordRange};
+use crate::roster::Roster;
+use crate::transport::context::Context;
+
+/// Most records that one deletion lists.
+pub(crate) const MAX_LISTED_RECORDS: usize = 256;
+
+/// Most stubs that are built at a time, which bounds their memory.
+const MAX_STUB_COUNT: usize = 1024;
+
+/// The payload of a deletion.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DeletionList {
+    /// The app has sent blobs that replace these.
+    pub is_replacement: bool,
+    runs: Vec<Run>,
+}
+
+/// Consecutive records.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    author: DeviceId,
+    parent: Position,
+    /// That of its first record, if that is the first of a copy.
+    predecessor: Option<RecordId>,
+    entries: Vec<Entry>,
+}
+
+/// What a stub keeps of its record.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Entry {
+    hash: RecordHash,
+    /// A release needs the length.
+    kind_and_length: u32,
+    /// Identifies stale fragments.
+    signature_prefix: [u8; SIGNATURE_PREFIX_BYTES],
+    /// Identifies a repeated send.
+    payload_hash_prefix: [u8; INDEXED_HASH_BYTES],
+}
+
+/// A value of [`Table::ListedRecord`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListedRecord {
+    deletion_id: RecordId,
+    parent: Position,
+    predecessor: Option<RecordId>,
+    entry: Entry,
+}
+
+/// A value of [`Table::Deletion`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredDeletion {
+    record: StoredRecord,
+    /// It has had an inbox entry outside the order of its stream.
+    has_early_entry: bool,
+}
+
+impl DeletionList {
+    /// A malformed list, which only a modified member signs, counts as empty.
+    fn decode(payload: &[u8]) -> Self {
+        let list = codec::decode::<Self>(payload).ok();
+        let is_valid = |list: &Self| list.iterate_records().count() <= MAX_LISTED_RECORDS;
+        list.filter(is_valid).unwrap_or_default()
+    }
+
+    pub fn load(id: RecordId, database: &mut Database) -> StorageResult<Self> {
+        let record = StoredDeletion::load_record(id, database)?;
+        Ok(Self::decode(&record.load_payload(database)?))
+    }
+
+    pub fn iterate_ids(&self) -> impl Iterator<Item = RecordId> {
+        self.iterate_records().map(|(id, ..)| id)
+    }
+
+    /// Iterates over each record's ID, parent, predecessor and entry.
+    fn iterate_records(
+        &self,
+    ) -> impl Iterator<Item = (RecordId, Position, Option<RecordId>, Entry)> {
+        self.runs.iter().flat_map(|run| {
+            let start = (run.parent, run.predecessor);
+            run.entries
+                .iter()
+                .scan(start, |(parent, predecessor), &entry| {
+                    let position = Position {
+                        seq: parent.seq.checked_add(1)?,
+                        hash: entry.hash,
+                    };
+                    let id = RecordId {
+                        author: run.author,
+                        position,
+                    };
+                    Some((
+                        id,
+                        std::mem::replace(parent, position),
+                        predecessor.take(),
+                        entry,
+                    ))
+                })
+        })
+    }
+}
+
+impl StoredDeletion {
+    /// Loads the record of a deletion that has taken effect.
+    pub fn load_record(id: RecordId, database: &mut Database) -> StorageResult<StoredRecord> {
+        let stored: Self = database.get_required(Key::new(Table::Deletion).with_record(id))?;
+        Ok(stored.record)
+    }
+}
+
+impl ListedRecord {
+    fn load(id: RecordId, database: &mut Database) -> StorageResult<Option<Self>> {
+        database.get(Key::new(Table::ListedRecord).with_record(id))
+    }
+
+    fn build_stub(&self, id: RecordId) -> StoredRecord {
+        let (mut signature, mut payload_hash) = (Signature([[0; 32]; 2]), [0; 32]);
+        signature.0[0][..SIGNATURE_PREFIX_BYTES].copy_from_slice(&self.entry.signature_prefix);
+        payload_hash[..INDEXED_HASH_BYTES].copy_from_slice(&self.entry.payload_hash_prefix);
+        let header = RecordHeader {
+            author: id.author,
+            parent: self.parent,
+            kind_and_length: self.entry.kind_and_length,
+            signature,
+        };
+        StoredRecord {
+            id,
+            arrived_predecessor: self.predecessor,
+            ..StoredRecord::new(header, payload_hash, [0; 16], Origin::Holder)
+        }
+    }
+}
+
+/// Returns whether `deleter_id` may delete the blobs of `author`. A new device does not know the rights of
+/// former members, so only a violation that the roster proves counts.
+pub(crate) fn may_delete(deleter_id: DeviceId, author: DeviceId, roster: &Roster) -> bool {
+    let (Some(deleter), Some(author)) =
+        (roster.get_listing(deleter_id), roster.get_listing(author))
+    else {
+        return true;
+    };
+    deleter.member.may_change_roster || deleter.member.holder_id == author.member.holder_id
+}
+
+impl History {
+    /// Returns the payload of a deletion of `records`.
+    pub fn encode_deletion(&self, mut records: Vec<StoredRecord>, is_replacement: bool) -> Bytes {
+        records.sort_by_key(|record| record.id);
+        let build_entry = |record: &StoredRecord| Entry {
+            hash: record.id.position.hash,
+            kind_and_length: record.header.kind_and_length,
+            signature_prefix: record.header.get_signature_prefix(),
+            payload_hash_prefix: std::array::from_fn(|index| record.payload_hash[index]),
+        };
+        let runs = records.chunk_by(|parent, child| child.is_child_of(parent));
+        let runs = runs.map(|run| Run {
+            author: run[0].id.author,
+            parent: run[0].header.parent,
+            predecessor: self.predecessors.get(&run[0].id).copied(),
+            entries: run.iter().map(build_entry).collect(),
+        });
+        let list = DeletionList {
+            is_replacement,
+            runs: runs.collect(),
+        };
+        codec::encode(&list).into()
+    }
+
+    /// Returns whether a deletion lists the record `id`, which is not stored.
+    pub fn is_listed(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {
+        Ok(*self.has_deletions && ListedRecord::load(id, database)?.is_some())
+    }
+
+    /// Returns the first deletion in `range` that this device has pruned or skipped in its stream. A backup
+    /// from before it would otherwise keep its blobs.
+    pub fn find_pruned_deletion(
+        &self,
+        range: &RecordRange,
+        database: &mut Database,
+    ) -> StorageResult<Option<StoredRecord>> {
+        if !*self.has_deletions {
+            return Ok(None);
+        }
+        let Some(id) = self.locate_record(range.get_last_id(), database)? else {
+            return Ok(None);
+        };
+        let last_seq = (self.get_stream_of(id).find_pruned_seq(id.index)).min(range.last.seq);
+        if last_seq <= range.after_seq {
+            return Ok(None);
+        }
+        let prefix = Key::new(Table::Deletion).with_device(range.author);
+        let [start, end] = [range.after_seq, last_seq].map(|seq| prefix.with_integer(seq + 1));
+        let first = database.scan::<StoredDeletion>(start, end, 1)?.pop();
+        Ok(first.map(|(_, deletion)| deletion.record))
+    }
+
+    /// Builds the stubs of the listed records that end a gap, also a deferred or lost one. All mailboxes are drained, so no copy with a
+    /// custody share is on its way.
+    pub fn fill_erased_gaps(&mut self, roster: &Roster, context: &mut Context) -> StorageResult {
+        while *self.has_deletions && (!self.are_stubs_built || self.count_missing_records() > 0) {
+            let database = &mut context.database;
+            let gaps = self.list_gaps(database)?.values();
+            let mut ends = Vec::from_iter(
+                gaps.flat_map(|gaps| &gaps.ranges)
+                    .map(RecordRange::get_last_id),
+            );
+            ends.extend(
+                self.list_lost_ranges(database)?
+                    .iter()
+                    .map(RecordRange::get_last_id),
+            );
+            let mut stubs = Vec::new();
+            for mut id in ends {
+                while stubs.len() < MAX_STUB_COUNT
+                    && let Some(listed) = ListedRecord::load(id, database)?
+                {
+                    stubs.push((listed.build_stub(id), Bytes::new()));
+                    id.position = listed.parent;
+                    if self.is_skipped_end(id) {
+                        break;
+                    }
+                }
+            }
+            if stubs.is_empty() {
+                self.are_stubs_built = true;
+                break;
+            }
+            self.store_records(stubs, roster, context)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the deletion `record` take effect if its signature is valid.
+    pub(super) fn verify_deletion(
+        &mut self,
+        (record, payload): (&StoredRecord, &Bytes),
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult {
+        if record.header.get_kind() != RecordKind::Deletion || !record.is_signed(roster) {
+            return Ok(());
+        }
+        self.accept_deletion((record, payload), roster, database)?;
+        if record.attachment == Some(Attachment::Pruned) {
+            self.append_early_entry(record.id, database)?;
+        }
+        Ok(())
+    }
+
+    /// Erases the blobs that the authentic deletion `record` lists, unless it has taken effect before.
+    pub(super) fn accept_deletion(
+        &mut self,
+        (record, payload): (&StoredRecord, &Bytes),
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult {
+        let (deletion_id, key) = (record.id, record.get_key(Table::Deletion));
+        if database.get::<StoredDeletion>(key)?.is_some() {
+            return Ok(());
+        }
+        let salt = record.payload_salt.unwrap_or_default();
+        let stored = StoredDeletion {
+            record: StoredRecord::new(record.header, record.payload_hash, salt, Origin::Holder),
+            has_early_entry: false,
+        };
+        database.put(key, &stored)?;
+        database.put_bytes(record.get_key(Table::Payload), payload.clone())?;
+        // Statuses pass on the public identities of the authors that have a stream.
+        self.get_stream_mut(deletion_id.author);
+        (*self.has_deletions, self.are_stubs_built) = (true, false);
+        for (id, parent, predecessor, entry) in DeletionList::decode(payload).iterate_records() {
+            let listed = ListedRecord {
+                deletion_id,
+                parent,
+                predecessor,
+                entry,
+            };
+            let header = listed.build_stub(id).header;
+            if header.is_within_limits()
+                && header.get_kind() != RecordKind::Deletion
+                && may_delete(deletion_id.author, id.author, roster)
+                && !self.erase_stored_record(id, deletion_id, database)?
+            {
+                database.put(Key::new(Table::ListedRecord).with_record(id), &listed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the new `record` an erased one if a deletion lists it.
+    pub(super) fn erase_if_listed(
+        &mut self,
+        record: &mut StoredRecord,
+        database: &mut Database,
+    ) -> StorageResult {
+        if *self.has_deletions
+            && let Some(listed) = ListedRecord::load(record.id, database)?
+        {
+            database.delete(record.get_key(Table::ListedRecord))?;
+            if record.header.get_kind() != RecordKind::Deletion {
+                record.mark_erased(listed.deletion_id);
+                record.arrived_alias = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::erase_if_listed`], for a record whose blob is already written.
+    pub(super) fn erase_pending_record(
+        &mut self,
+        record: &mut StoredRecord,
+        database: &mut Database,
+    ) -> StorageResult {
+        let had_payload = record.has_payload();
+        self.erase_if_listed(record, database)?;
+        if had_payload && !record.has_payload() {
+            database.delete(record.get_key(Table::Payload))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the record `id` is stored.
+    fn erase_stored_record(
+        &mut self,
+        id: RecordId,
+        deletion_id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        for table in [Table::Record, Table::Orphan] {
+            let Some(mut record) = StoredRecord::load(table, id, database)? else {
+                continue;
+            };
+            if record.get_deletion_id().is_none()
+                && record.header.get_kind() != RecordKind::Deletion
+            {
+                record.mark_erased(deletion_id);
+                record.save(table, database)?;
+                database.delete(record.get_key(Table::Payload))?;
+                self.aliases.erase_salt(id);
+                self.forget_unproven_record(&record);
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Tells the app of a deletion that its holder has pruned, if the app may have one of its blobs.
+    fn append_early_entry(&mut self, id: RecordId, database: &mut Database) -> StorageResult {
+        let key = Key::new(Table::Deletion).with_record(id);
+        let mut stored: StoredDeletion = database.get_required(key)?;
+        if stored.has_early_entry || StoredRecord::load(Table::Record, id, database)?.is_some() {
+            return Ok(());
+        }
+        for listed_id in DeletionList::load(id, database)?.iterate_ids() {
+            if StoredRecord::load(Table::Record, listed_id, database)?.is_some() {
+                stored.has_early_entry = true;
+                database.put(key, &stored)?;
+                return (self.stored.inbox).append(database, StoredContent::PrunedDeletion { id });
+            }
+        }
+        Ok(())
+    }
+}
