@@ -19,11 +19,19 @@ def test_last_holder_finishes_the_redeposit_of_the_third_release(root, third_rel
     def count_stored_blobs() -> int:
         return cluster.get_metric("node-0", "cells") // BLOB_CELLS
 
+    def send_until_evicted(batch: list[bytes]) -> None:
+        # The eviction can precede the return of `send_blobs`, so only a counter shows the copies.
+        cell_count = cluster.get_metric("node-0", "inserted_cells_total") + len(batch) * BLOB_CELLS
+        phone.send_blobs(batch)
+        require_condition(
+            lambda: cluster.get_metric("node-0", "inserted_cells_total") >= cell_count,
+            "no copies were stored",
+        )
+        require_condition(lambda: count_stored_blobs() == 0, "the copies are not evicted")
+
     with Session(tablet), Session(phone):
         for batch in (blobs[:10], blobs[10:]):
-            phone.send_blobs(batch)
-            require_condition(lambda: count_stored_blobs() > 0, "no copies are stored")
-            require_condition(lambda: count_stored_blobs() == 0, "the copies are not evicted")
+            send_until_evicted(batch)
     tablet.run_command("leave")
     with Session(phone):
         require_condition(lambda: count_stored_blobs() >= 12, "the redeposit meets no pressure")
