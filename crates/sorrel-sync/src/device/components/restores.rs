@@ -42,8 +42,10 @@ impl Components {
         context: &mut Context,
     ) {
         let own_id = self.identities.get_current_id();
-        let may_lack_tokens =
-            self.completeness.has_noticed_loss() || self.holdings.is_initial_sync(own_id);
+        // The peers of an imported ID wait for its answer, which a new ID would never give.
+        let is_imported = self.import.has_first_epoch(&self.roster) && !self.roster.is_copy(own_id);
+        let may_lack_tokens = self.completeness.has_noticed_loss()
+            || self.holdings.is_initial_sync(own_id) && !is_imported;
         let is_addressed = source.owner_id == own_id && source.epoch == report.epoch;
         if self.completeness.is_restore_proven() || !may_lack_tokens || !is_addressed {
             return;

@@ -47,6 +47,28 @@ fn waits_for_member_and_fetches_what_original_has_taken() {
 }
 
 #[test]
+fn backup_keeps_its_id_although_a_peer_has_an_acknowledgment_of_its_original() {
+    let [restored, peer, sender] = [1, 2, 3].map(create_identity);
+    let (entries, relay) = (
+        found_group(&[&restored, &peer, &sender]),
+        &mut Default::default(),
+    );
+    let head = upload_record(relay, [&sender, &peer], START, "taken");
+    upload_acknowledgment(relay, [&restored, &peer], &sender, head);
+    let mut peer = upgrade_device(relay, &peer, &entries);
+
+    let mut backup = upgrade_device(relay, &restored, &entries);
+    relay.run_devices(&mut [&mut backup, &mut peer]);
+
+    assert_eq!(backup.device.get_device_id(), restored.device_id);
+    assert_eq!(backup.list_blobs_from(sender.device_id), ["taken"]);
+    for process in [backup, peer] {
+        let state = process.device.get_sync_state();
+        assert!(matches!(state, SyncState::Synced { .. }), "{state:?}");
+    }
+}
+
+#[test]
 fn backup_and_devices_that_it_has_added_do_not_confirm_each_other() {
     let [sender, restored, first_added, second_added] = [1, 2, 3, 4].map(create_identity);
     let (mut entries, relay) = (found_group(&[&sender, &restored]), &mut Default::default());
