@@ -11,6 +11,7 @@ from .history import read_history
 from .markers import CLIENT_ADDRESS
 from .relay.cluster import Cluster
 from .relay.injector import Fault
+from .relay.network import raise_proxy_priority
 from .relay.schedule import inject_faults
 
 
@@ -22,6 +23,7 @@ async def run_locally(
     history_path: Path,
 ) -> list[Violation]:
     """Returns the violations of blindness. `run_workload` gets the relay URL and the end time."""
+    raise_proxy_priority()
     try:
         relay_url = await cluster.start()
         end_time = time.monotonic() + duration_s

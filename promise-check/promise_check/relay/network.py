@@ -2,12 +2,25 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Awaitable, Callable, Iterable
 
 from .sockets import Address, find_socket_inode
 
 DEVICES = "devices"
 """The source of every connection to a gateway."""
+
+PROXY_NICENESS = -15
+
+
+def raise_proxy_priority() -> None:
+    """Lets this thread, which forwards all traffic, run ahead of other processes. It needs root.
+
+    On a saturated machine, the proxies would otherwise cut every link without a recorded fault.
+    """
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, PROXY_NICENESS)
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
 
 
 class Network:
@@ -34,6 +47,10 @@ class Network:
             source = DEVICES
             if source_ip is None and self._find_socket_owner is not None:
                 inode = find_socket_inode(writer.get_extra_info("peername"), public_address)
+                if not inode:
+                    # The client has timed out. A search for each of those would prolong a backlog.
+                    writer.close()
+                    return
                 source = await self._find_socket_owner(inode)
             task = asyncio.create_task(
                 self._forward_connection(source, name, reader, writer, private_address, source_ip)
