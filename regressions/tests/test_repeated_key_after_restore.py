@@ -15,6 +15,7 @@ def queue_offline(device: Device, keys: list[str]) -> None:
         device.run_command("send", f"--key={key}", "--timeout=1s", data=key.encode(), check=False)
     require(device.get_status()["outbox"]["queued"] == len(keys), "a blob is not queued")
     device.cluster.start_processes(*device.cluster.gateways)
+    device.cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("case", ["delivered", "unacknowledged", "unreceived", "after_new_blob"])
