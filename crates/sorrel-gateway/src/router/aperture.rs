@@ -15,8 +15,8 @@ use crate::config::Aperture;
 /// Up to this many nodes, batches are large enough without an aperture.
 const MAX_UNDIVIDED_NODE_COUNT: usize = 5;
 
-/// Above this rate per coordinator, a worker uses twice as many. It is a tenth of a node's capacity.
-const MAX_WRITES_PER_S: f64 = 4_000.0;
+/// Above this rate per coordinator, a worker uses twice as many. It takes about a quarter of a node's thread.
+const MAX_WRITES_PER_S: f64 = 8_000.0;
 
 /// The width is halved after this many intervals in which half of it would have been half loaded.
 const NARROWING_INTERVAL_COUNT: u32 = 120;
@@ -35,9 +35,14 @@ pub(super) struct ActiveWidth {
 
 impl ActiveWidth {
     pub fn new(aperture: Aperture) -> Self {
+        // The default only evens out the load of many gateways. A higher one is meant to spread writes.
+        let min_width = match aperture.width > Aperture::default().width {
+            true => aperture.width.get() as usize,
+            false => 1,
+        };
         Self {
-            width: aperture.width.get() as usize,
-            min_width: aperture.width.get() as usize,
+            width: min_width,
+            min_width,
             interval_started_at: None,
             write_count: 0,
             has_overload: false,
@@ -181,12 +186,12 @@ mod tests {
             }
             active.get_width()
         };
-        assert_eq!(run_intervals(10, 7_000, false), 2);
-        assert_eq!(run_intervals(2, 20_000, false), 8);
-        assert_eq!(run_intervals(500, 9_000, false), 8);
+        assert_eq!(run_intervals(10, 7_000, false), 1);
+        assert_eq!(run_intervals(3, 40_000, false), 8);
+        assert_eq!(run_intervals(500, 18_000, false), 8);
         assert_eq!(run_intervals(10, 100, true), 32);
         assert_eq!(run_intervals(130, 100, false), 16);
-        assert_eq!(run_intervals(500, 100, false), 2);
+        assert_eq!(run_intervals(500, 100, false), 1);
     }
 
     #[test]
