@@ -2,7 +2,7 @@
 STEPS := check-format install-tools lint-scripts lint-deployment lint-workspace lint-peer-driver build-tests \
     test-workspace check-promises test-operations test-unified-push build-bindings test-bindings \
     check-release-features check-phone-dependencies test-benchmarks build-releases test-regressions \
-    test-controls build-web test-web
+    test-controls build-web test-web test-windows check-phones
 .PHONY: all $(STEPS)
 all: $(STEPS)
 
@@ -46,7 +46,7 @@ build-bindings: install-tools
 	time $(OWN_TARGET) .ci/$@
 
 install-tools lint-scripts lint-deployment check-promises test-operations test-unified-push test-bindings test-benchmarks \
-        build-releases test-regressions build-web test-web:
+        build-releases test-regressions build-web test-web test-windows check-phones:
 	time .ci/$@
 
 # An expected failure shows its bug only if the same test passes without the trigger.
@@ -56,6 +56,7 @@ test-controls:
 lint-scripts lint-deployment test-benchmarks: install-tools
 check-promises test-operations test-unified-push test-bindings: install-tools build-tests
 test-bindings: build-bindings
-build-web: install-tools
+build-web check-phones: install-tools
+test-windows: install-tools build-tests
 test-web: build-web build-tests
 test-regressions test-controls: install-tools build-tests build-bindings build-releases

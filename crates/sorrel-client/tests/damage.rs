@@ -16,7 +16,7 @@ type Entries = Vec<(Vec<u8>, Bytes)>;
 
 fn create_directory() -> TempDir {
     // The prefix needs escaping in a URI.
-    let directory = TempDir::with_prefix("a b?%#").unwrap();
+    let directory = TempDir::with_prefix(if cfg!(windows) { "a b%#" } else { "a b?%#" }).unwrap();
     let options = StorageOptions::default();
     let mut storage = SqliteStorage::create(directory.path(), "url", &options).unwrap();
     storage.commit().unwrap();

@@ -1,4 +1,5 @@
 //! The driver on slow and dead connections, in virtual time.
+#![cfg(unix)]
 
 use std::time::Duration;
 

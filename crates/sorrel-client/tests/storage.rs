@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+#[cfg(unix)]
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -87,6 +88,7 @@ fn changes_the_instance_id_only_when_a_backup_overwrites_the_files() {
     }
 }
 
+#[cfg(unix)]
 #[test]
 fn remembers_whether_release_0_1_0_has_opened_another_file() {
     for is_copy in [false, true] {
@@ -197,6 +199,7 @@ fn creates_nothing_when_opening_directory_without_device() {
     assert!(read_files(directory.path()).is_empty());
 }
 
+#[cfg(unix)]
 #[test]
 fn restricts_files_to_owner() {
     let parent = tempdir().unwrap();
@@ -441,6 +444,7 @@ fn checkpoints_recovered_commit_when_opening() {
 
 /// SQLite reads a FIFO as an empty log, so its checkpoint does nothing. Syncing a FIFO fails.
 #[cfg(target_os = "linux")]
+#[cfg(unix)]
 #[test]
 fn reports_failed_wal_sync_when_opening() {
     let directory = tempdir().unwrap();
@@ -459,6 +463,8 @@ fn reports_failed_wal_sync_when_opening() {
 }
 
 /// SQLite keeps its descriptor of the renamed log, so only the sync by path fails.
+/// Windows cannot rename an open log.
+#[cfg(unix)]
 #[test]
 fn syncs_wal_once_before_write_transaction_that_follows_foreign_commit() {
     let directory = tempdir().unwrap();
@@ -484,6 +490,7 @@ fn syncs_wal_once_before_write_transaction_that_follows_foreign_commit() {
 
 /// Syncing a FIFO fails. A reader keeps the checkpoint from copying the whole log.
 #[cfg(target_os = "linux")]
+#[cfg(unix)]
 #[test]
 fn trusts_wal_after_failed_sync_only_once_it_is_checkpointed() {
     let directory = tempdir().unwrap();
@@ -646,6 +653,7 @@ fn opens_a_closed_copy_with_damage_in_one_value() {
     assert!(result.is_ok(), "known issue: 20.332");
 }
 
+#[cfg(unix)]
 #[test]
 fn reports_lock_timeout_beside_process_suspended_in_update_of_wal_index() {
     let directory = tempdir().unwrap();

@@ -40,7 +40,7 @@ pub struct ClientOptions {
     /// How long the relay can recognize writes to one mailbox as one writer's. Default: 1 hour.
     #[uniffi(default = None)]
     pub channel_lifetime: Option<Duration>,
-    /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST:PORT`. Default: that of the environment variables.
+    /// A proxy, as `http://[USER:PASSWORD@]HOST:PORT` or with `socks5`. Default: that of the environment variables.
     #[uniffi(default = None)]
     pub proxy: Option<String>,
     /// Sync within 15 MiB of memory, for a notification extension. A blob above 1 MiB is stored, but

@@ -13,6 +13,8 @@ use serde::de::DeserializeOwned;
 use sorrel_wire::text::is_invisible;
 use toml::de::DeTable;
 
+pub use crate::path::{PathError, resolve_path};
+
 const TEMPORARY_FILE_PREFIX: &str = ".sorrel-tmp-";
 
 /// Version of every TOML file. People write some of them, so a file may omit [`VERSION_KEY`], and is
@@ -59,40 +61,6 @@ pub enum ConfigError {
         /// What is wrong.
         cause: PathError,
     },
-}
-
-/// A path that would not name what its author meant.
-#[derive(Debug, thiserror::Error)]
-pub enum PathError {
-    /// It would name the directory that it is relative to.
-    #[error("the path is empty")]
-    Empty,
-
-    /// It would name a new directory such as `$HOME`.
-    #[error("{0:?} has \"~\" or a variable, which is not expanded; write the full path")]
-    Unexpanded(PathBuf),
-}
-
-/// Returns `path` relative to `base_directory`. Shell syntax is an error, unless a file has that very name.
-pub fn resolve_path(base_directory: &Path, path: &Path) -> Result<PathBuf, PathError> {
-    let has_shell_syntax = |prefix: &&Path| {
-        let name = prefix.file_name().unwrap_or_default().to_string_lossy();
-        let starts_variable =
-            |character: char| character.is_ascii_alphabetic() || "_{(".contains(character);
-        (name.starts_with('~') && prefix.components().count() == 1)
-            || name
-                .split('$')
-                .skip(1)
-                .any(|suffix| suffix.starts_with(starts_variable))
-    };
-    let mut prefixes = path.ancestors().filter(has_shell_syntax);
-    if prefixes.any(|prefix| !base_directory.join(prefix).exists()) {
-        Err(PathError::Unexpanded(path.to_owned()))
-    } else if path.as_os_str().is_empty() {
-        Err(PathError::Empty)
-    } else {
-        Ok(base_directory.join(path))
-    }
 }
 
 /// Applies [`resolve_path`] to the value of each key in `paths`, relative to `config_file`.

@@ -9,7 +9,7 @@ pub mod config;
 #[cfg(feature = "server")]
 pub mod credentials;
 pub mod device;
-#[cfg(feature = "server")]
+#[cfg(feature = "command-line")]
 pub mod duration;
 #[cfg(feature = "server")]
 pub mod event_loop;
@@ -23,7 +23,9 @@ pub mod link;
 pub mod listener;
 #[cfg(feature = "server")]
 pub mod metrics;
-#[cfg(feature = "server")]
+#[cfg(feature = "command-line")]
+pub mod path;
+#[cfg(feature = "command-line")]
 pub mod process;
 #[cfg(feature = "server")]
 pub mod proxy_protocol;

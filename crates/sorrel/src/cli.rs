@@ -3,20 +3,19 @@
 use std::any::TypeId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
-use sorrel_net::config::resolve_path;
+use sorrel_net::path::resolve_path;
 
-use crate::cluster::ClusterCommand;
 use crate::device::DeviceCommand;
-use crate::issuer::IssuerCommand;
 use crate::output::OUTPUT_ERROR;
+#[cfg(unix)]
 pub use crate::server::ServerCommand;
-use crate::signals::start_signal_thread;
+#[cfg(unix)]
+use crate::{cluster::ClusterCommand, issuer::IssuerCommand, signals::start_signal_thread};
 
 const FIRST_STEPS: &str = "\
 First steps:
@@ -40,6 +39,7 @@ pub struct Arguments {
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Watch a sleeping laptop get every note after the relay has evicted its mailbox
+    #[cfg(unix)]
     Demo,
 
     /// Create devices, group them, and send and receive blobs
@@ -48,10 +48,12 @@ pub enum Command {
 
     /// Create, run, inspect and change a cluster
     #[command(subcommand)]
+    #[cfg(unix)]
     Cluster(ClusterCommand),
 
     /// Issue the anonymous credits that limit each user's uploads
     #[command(subcommand)]
+    #[cfg(unix)]
     Issuer(IssuerCommand),
 
     /// Print a completion script for a shell
@@ -63,28 +65,40 @@ pub enum Command {
 
     /// The servers.
     #[command(flatten)]
+    #[cfg(unix)]
     Server(ServerCommand),
 }
 
 impl Command {
     /// Runs the command to completion.
     pub fn run(self) -> anyhow::Result<()> {
-        // The kernel ignores a signal for a container's first process, unless that has a handler.
+        #[cfg(unix)]
+        self.handle_container_signals()?;
+        match self {
+            #[cfg(unix)]
+            Self::Demo => crate::demo::run_demo(),
+            Self::Device(command) => command.run(),
+            #[cfg(unix)]
+            Self::Cluster(command) => command.run(),
+            #[cfg(unix)]
+            Self::Issuer(command) => command.run(),
+            Self::Completions { shell } => print_completions(shell),
+            #[cfg(unix)]
+            Self::Server(command) => command.run(),
+        }
+    }
+
+    /// The kernel ignores a signal for a container's first process, unless that has a handler.
+    #[cfg(unix)]
+    fn handle_container_signals(&self) -> std::io::Result<()> {
         let has_handler = matches!(
             self,
             Self::Demo | Self::Server(_) | Self::Cluster(ClusterCommand::Up(_))
         );
         if std::process::id() == 1 && !has_handler {
-            start_signal_thread(Duration::ZERO, || {})?;
+            start_signal_thread(std::time::Duration::ZERO, || {})?;
         }
-        match self {
-            Self::Demo => crate::demo::run_demo(),
-            Self::Device(command) => command.run(),
-            Self::Cluster(command) => command.run(),
-            Self::Issuer(command) => command.run(),
-            Self::Completions { shell } => print_completions(shell),
-            Self::Server(command) => command.run(),
-        }
+        Ok(())
     }
 }
 

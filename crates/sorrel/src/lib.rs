@@ -3,15 +3,21 @@
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
 pub mod cli;
+#[cfg(unix)]
 pub mod cluster;
+#[cfg(unix)]
 mod demo;
 pub mod device;
+#[cfg(unix)]
 pub mod issuer;
 pub mod json;
 pub mod logging;
 pub mod output;
+#[cfg(unix)]
 pub mod push_receiver;
+#[cfg(unix)]
 mod server;
+#[cfg(unix)]
 mod signals;
 
 #[cfg(doctest)]

@@ -36,7 +36,7 @@ pub struct ClientOptions {
     /// How long the relay can recognize this device's writes to one mailbox as one writer's. Zero
     /// costs one public-key operation per request. Default: the protocol's, one hour.
     pub channel_lifetime: Option<Duration>,
-    /// The HTTP proxy. Default: [`Proxy::from_environment`].
+    /// The HTTP or SOCKS5 proxy. Default: [`Proxy::from_environment`].
     #[cfg(not(target_family = "wasm"))]
     pub proxy: Proxy,
     /// A larger blob is downloaded and stored, but it and its sender's later blobs stay missing until

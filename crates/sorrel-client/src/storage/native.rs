@@ -8,6 +8,7 @@ pub(super) mod files;
 mod maintenance;
 mod margin;
 mod migration;
+mod os;
 mod reserve;
 mod shrinking;
 mod structure_check;
@@ -21,7 +22,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
-use rustix::io::Errno;
 use sorrel_sync::{Storage, StorageError};
 
 pub(crate) use self::commit_watcher::CommitWatcher;
@@ -424,11 +424,11 @@ pub(super) fn convert_error(error: rusqlite::Error) -> StorageError {
     }
 }
 
-/// Returns the last error of this thread's system calls, if it is `EIO` or `ENXIO`. SQLite reports such a
+/// Returns the last error of this thread's system calls, if it is one of the disk. SQLite reports such a
 /// failed read as corruption, and keeps no error number then.
 pub(super) fn find_read_error() -> Option<io::Error> {
     let error = io::Error::last_os_error();
-    matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::NXIO)).then_some(error)
+    os::is_read_error(&error).then_some(error)
 }
 
 fn wrap_io_error(directory: &Path, error: io::Error) -> OpenError {

@@ -5,7 +5,6 @@
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
@@ -44,7 +43,7 @@ impl MeteredStream {
     }
 
     pub fn sample_transfer(&mut self) -> TransferSample {
-        let statistics = TcpStatistics::read(self.stream.as_fd(), self.written_bytes);
+        let statistics = TcpStatistics::read(&self.stream, self.written_bytes);
         statistics.compare_with(std::mem::replace(&mut self.last_statistics, statistics))
     }
 }

@@ -237,6 +237,70 @@ fn start_proxy(target: SocketAddr) -> SocketAddr {
     })
 }
 
+/// Starts a SOCKS5 proxy that connects to `target` if the device sends exactly the requests of `exchange`.
+fn start_socks_proxy(
+    target: SocketAddr,
+    exchange: Vec<(&'static [u8], &'static [u8])>,
+) -> SocketAddr {
+    start_server(move |mut stream| {
+        let exchange = exchange.clone();
+        async move {
+            for (expected, response) in exchange {
+                let mut request = vec![0; expected.len()];
+                tokio::io::AsyncReadExt::read_exact(&mut stream, &mut request)
+                    .await
+                    .ok()?;
+                (request == expected).then_some(())?;
+                stream.write_all(response).await.ok()?;
+            }
+            let mut upstream = TcpStream::connect(target).await.ok()?;
+            let result = tokio::io::copy_bidirectional(&mut stream, &mut upstream).await;
+            result.ok().map(drop)
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn connects_through_a_socks_proxy_that_resolves_the_name() {
+    const ANONYMOUS: (&[u8], &[u8]) = (b"\x05\x01\x00", b"\x05\x00");
+    const METHODS: (&[u8], &[u8]) = (b"\x05\x02\x00\x02", b"\x05\x02");
+    const PASSWORD: (&[u8], &[u8]) = (b"\x01\x01a\x02b@", b"\x01\x00");
+    const CONNECT: (&[u8], &[u8]) = (
+        b"\x05\x01\x00\x03\x0arelay.test\x01\xbb",
+        b"\x05\x00\x00\x01\0\0\0\0\0\0",
+    );
+    let relay = Relay::create();
+    let connect_through = async |prefix: &str, target, exchange| {
+        let proxy = format!("{prefix}{}", start_socks_proxy(target, exchange));
+        let connector = relay.create_connector(&["relay.test:443"]);
+        connect(&connector.with_proxy(proxy.parse().unwrap())).await
+    };
+    for (prefix, exchange) in [
+        ("socks5://", vec![ANONYMOUS, CONNECT]),
+        ("socks5h://a:b%40@", vec![METHODS, PASSWORD, CONNECT]),
+    ] {
+        connect_through(prefix, relay.start_gateway(), exchange)
+            .await
+            .unwrap();
+    }
+
+    let result = connect_through(
+        "socks5://",
+        start_overloaded_gateway(),
+        vec![ANONYMOUS, CONNECT],
+    )
+    .await;
+    assert!(matches!(result, Err(ConnectError::Overloaded { .. })));
+
+    let exchange = vec![METHODS, (PASSWORD.0, &b"\x01\x01"[..])];
+    let result = connect_through("socks5://a:b%40@", relay.start_gateway(), exchange).await;
+    let message = result.err().unwrap().to_string();
+    assert!(
+        message.contains("proxy=127.0.0.1:") && message.contains("SOCKS5 failed"),
+        "{message}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn connects_through_an_http_proxy_that_resolves_the_name() {
     let relay = Relay::create();

@@ -1,4 +1,7 @@
-//! HTTP proxies: which one applies, and the `CONNECT` exchange (RFC 9110, section 9.3.6).
+//! Proxies: which one applies, and its tunnel, by HTTP `CONNECT` (RFC 9110, section 9.3.6) or SOCKS5 (RFC 1928).
+//!
+//! The proxy always resolves the gateway's name, also with the scheme `socks5`: a local lookup would show it to
+//! the device's network.
 
 use std::net::IpAddr;
 use std::str::FromStr;
@@ -9,19 +12,21 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use itertools::{Either, Itertools};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_socks::tcp::Socks5Stream;
 
 use crate::http;
 use crate::relay_url::HostPort;
 
 /// curl's default is 1080, but that of the scheme is what other HTTP clients use.
-const DEFAULT_PORT: u16 = 80;
+const DEFAULT_HTTP_PORT: u16 = 80;
+const DEFAULT_SOCKS_PORT: u16 = 1080;
 
 /// Replaces a URL that `Matcher` would ignore, so that `NO_PROXY` applies and other routes fail.
-const UNSUPPORTED_URL: &str = "socks5://unsupported.invalid";
+const UNSUPPORTED_URL: &str = "socks4://unsupported.invalid";
 
-/// Selects the HTTP proxy for a gateway. `Debug` omits the password.
+/// Selects the proxy for a gateway. `Debug` omits the password.
 ///
-/// It parses from `http://[USER:PASSWORD@]HOST[:PORT]`, which applies to every gateway.
+/// It parses from `http://[USER:PASSWORD@]HOST[:PORT]`, or the same with `socks5` or `socks5h`, which applies to every gateway.
 #[derive(Clone, Default)]
 pub struct Proxy {
     /// `None` for direct connections.
@@ -34,7 +39,7 @@ pub struct Proxy {
 /// A malformed or unsupported proxy URL. It never contains the input.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "expected a proxy URL of the form http://[USER:PASSWORD@]HOST[:PORT], with any of @ / ? # in the password percent-encoded"
+    "expected a proxy URL of the form http://[USER:PASSWORD@]HOST[:PORT] or socks5://[USER:PASSWORD@]HOST[:PORT], with any of @ / ? # in the password percent-encoded"
 )]
 pub struct ProxyUrlError;
 
@@ -166,35 +171,63 @@ impl Route {
         let Some((_, intercept)) = &self.proxy else {
             return Ok(());
         };
-        let authority = format_authority(&self.gateway);
-        let mut request = format!("CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n");
-        if let Some(value) = intercept.basic_auth().and_then(|value| value.to_str().ok()) {
-            request += &format!("Proxy-Authorization: {value}\r\n");
-        }
-        request += "\r\n";
-        let exchange = async {
-            stream.write_all(request.as_bytes()).await?;
-            // Unbuffered, because an overloaded gateway's rejection may follow at once.
-            let head = http::read_head(BufReader::with_capacity(1, stream)).await?;
-            let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
-            let mut response = httparse::Response::new(&mut headers);
-            response.parse(&head).map_err(io::Error::other)?;
-            match response.code.unwrap_or_default() {
-                200..300 => Ok(()),
-                code => Err(io::Error::other(format!("CONNECT failed, status={code}"))),
-            }
+        let result = match intercept.uri().scheme_str() {
+            Some("http") => open_http_tunnel(stream, &self.gateway, intercept).await,
+            _ => open_socks_tunnel(stream, &self.gateway, intercept).await,
         };
-        (exchange.await).map_err(|error| self.add_error_context(error))
+        result.map_err(|error| self.add_error_context(error))
     }
+}
+
+async fn open_http_tunnel(
+    stream: &mut TcpStream,
+    gateway: &HostPort,
+    proxy: &Intercept,
+) -> io::Result<()> {
+    let authority = format_authority(gateway);
+    let mut request = format!("CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n");
+    if let Some(value) = proxy.basic_auth().and_then(|value| value.to_str().ok()) {
+        request += &format!("Proxy-Authorization: {value}\r\n");
+    }
+    request += "\r\n";
+    stream.write_all(request.as_bytes()).await?;
+    // Unbuffered, because an overloaded gateway's rejection may follow at once.
+    let head = http::read_head(BufReader::with_capacity(1, stream)).await?;
+    let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
+    let mut response = httparse::Response::new(&mut headers);
+    response.parse(&head).map_err(io::Error::other)?;
+    match response.code.unwrap_or_default() {
+        200..300 => Ok(()),
+        code => Err(io::Error::other(format!("CONNECT failed, status={code}"))),
+    }
+}
+
+async fn open_socks_tunnel(
+    stream: &mut TcpStream,
+    gateway: &HostPort,
+    proxy: &Intercept,
+) -> io::Result<()> {
+    let target = (gateway.host.as_str(), gateway.port);
+    let result = match proxy.raw_auth() {
+        Some((user, password)) => {
+            Socks5Stream::connect_with_password_and_socket(stream, target, user, password).await
+        }
+        None => Socks5Stream::connect_with_socket(stream, target).await,
+    };
+    (result.map(drop)).map_err(|error| io::Error::other(format!("SOCKS5 failed: {error}")))
 }
 
 fn find_proxy_address(intercept: &Intercept) -> Result<HostPort, ProxyUrlError> {
     let uri = intercept.uri();
-    let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
-    let (host, authority) = host.zip(uri.authority()).ok_or(ProxyUrlError)?;
+    let default_port = match uri.scheme_str() {
+        Some("http") => DEFAULT_HTTP_PORT,
+        Some("socks5" | "socks5h") => DEFAULT_SOCKS_PORT,
+        _ => return Err(ProxyUrlError),
+    };
+    let (host, authority) = uri.host().zip(uri.authority()).ok_or(ProxyUrlError)?;
     // `port_u16` does not tell a malformed port from an absent one.
     let port = match authority.as_str() == host {
-        true => DEFAULT_PORT,
+        true => default_port,
         false => uri
             .port_u16()
             .filter(|port| *port != 0)
@@ -277,14 +310,14 @@ mod tests {
 
     #[test]
     fn refuses_unsupported_proxies_and_hides_the_password() {
-        let proxy = create_environment_proxy("socks5://proxy.example:1080");
+        let proxy = create_environment_proxy("socks4://proxy.example:1080");
         assert_eq!(
             find_first_hop(&proxy, "relay.example:1"),
             Err(ProxyUrlError)
         );
         for text in [
             "",
-            "socks5://proxy.example",
+            "socks4://proxy.example",
             "https://proxy.example",
             "a b",
             "http://user:secret@proxy.example:271288",
@@ -296,8 +329,10 @@ mod tests {
         ] {
             assert_eq!(text.parse::<Proxy>().err(), Some(ProxyUrlError), "{text}");
         }
-        let proxy: Proxy = " http://user:secret@[::1]\n".parse().unwrap();
-        assert_eq!(find_first_hop(&proxy, "127.0.0.1:1").unwrap(), "::1:80");
-        assert!(!format!("{proxy:?}").contains("secret"));
+        for (scheme, expected) in [("http", "::1:80"), ("socks5", "::1:1080")] {
+            let proxy: Proxy = format!(" {scheme}://user:secret@[::1]\n").parse().unwrap();
+            assert_eq!(find_first_hop(&proxy, "127.0.0.1:1").unwrap(), expected);
+            assert!(!format!("{proxy:?}").contains("secret"));
+        }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::Shutdown;
-use std::os::fd::AsFd;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -127,7 +126,7 @@ impl ServerSocket {
     /// Asks the kernel for progress that reading does not show. It costs a system call.
     pub fn sample_transfer(&mut self) -> TransferSample {
         let (stream, written_bytes) = (self.tls.get_stream(), self.tls.get_written_bytes());
-        let statistics = TcpStatistics::read(stream.as_fd(), written_bytes);
+        let statistics = TcpStatistics::read(stream, written_bytes);
         statistics.compare_with(std::mem::replace(&mut self.last_statistics, statistics))
     }
 

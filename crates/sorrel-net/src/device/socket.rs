@@ -7,7 +7,6 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -16,7 +15,6 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use sorrel_wire::frame::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_rustls::TlsStream;
 use tokio_websockets::{ClientBuilder, CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
@@ -131,13 +129,6 @@ impl MessageSocket {
     /// Asks the kernel for progress that reading does not show. It costs a system call.
     pub fn sample_transfer(&mut self) -> TransferSample {
         self.get_metered_stream().sample_transfer()
-    }
-
-    /// Makes the calling task's runtime poll the socket, instead of the one that has so far.
-    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        let stream = &mut self.get_metered_stream().stream;
-        *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
     }
 
     /// The polling form of [`Self::flush`].

@@ -5,7 +5,8 @@
     reason = "neither socket2 nor rustix wraps these socket options"
 )]
 
-use std::os::fd::{AsRawFd, BorrowedFd};
+#[cfg(unix)]
+use std::os::fd::{AsFd, AsRawFd};
 
 use super::TransferSample;
 
@@ -27,7 +28,7 @@ pub(super) struct TcpStatistics {
 impl TcpStatistics {
     /// If the system refuses the query, the result shows no progress.
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    pub fn read(socket: BorrowedFd<'_>, _written_bytes: u64) -> Self {
+    pub fn read(socket: &impl AsFd, _written_bytes: u64) -> Self {
         // SAFETY: `tcp_info` consists of integers. An older kernel leaves the later ones zero.
         let info: linux_raw_sys::net::tcp_info =
             unsafe { read_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) };
@@ -45,7 +46,7 @@ impl TcpStatistics {
 
     /// It has cumulative acknowledgments only.
     #[cfg(target_vendor = "apple")]
-    pub fn read(socket: BorrowedFd<'_>, written_bytes: u64) -> Self {
+    pub fn read(socket: &impl AsFd, written_bytes: u64) -> Self {
         // SAFETY: the type is an integer.
         let queued_bytes: u32 = unsafe { read_option(socket, libc::SOL_SOCKET, libc::SO_NWRITE) };
         Self {
@@ -53,6 +54,12 @@ impl TcpStatistics {
             acknowledged_count: (written_bytes as u32).wrapping_sub(queued_bytes),
             ..Self::default()
         }
+    }
+
+    /// Only the gateway's heartbeats and the received bytes show progress there.
+    #[cfg(windows)]
+    pub fn read<Socket>(_socket: &Socket, _written_bytes: u64) -> Self {
+        Self::default()
     }
 
     pub fn compare_with(self, previous: Self) -> TransferSample {
@@ -79,13 +86,20 @@ impl TcpStatistics {
 /// # Safety
 ///
 /// Every bit pattern must be a valid `T`.
-unsafe fn read_option<T>(socket: BorrowedFd<'_>, level: libc::c_int, name: libc::c_int) -> T {
+#[cfg(unix)]
+unsafe fn read_option<T>(socket: &impl AsFd, level: libc::c_int, name: libc::c_int) -> T {
     let mut value = std::mem::MaybeUninit::<T>::zeroed();
     let mut length = size_of::<T>() as libc::socklen_t;
     // SAFETY: `socket` is open, and the kernel writes at most `length` bytes to `value`.
     unsafe {
         let output = value.as_mut_ptr().cast();
-        libc::getsockopt(socket.as_raw_fd(), level, name, output, &raw mut length);
+        libc::getsockopt(
+            socket.as_fd().as_raw_fd(),
+            level,
+            name,
+            output,
+            &raw mut length,
+        );
         value.assume_init()
     }
 }

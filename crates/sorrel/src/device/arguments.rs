@@ -14,6 +14,7 @@ use sorrel_net::duration::parse_duration;
 use zeroize::Zeroizing;
 
 use super::credit_command::build_credit_source;
+#[cfg(unix)]
 use super::job_control::suspend_on_terminal_stop;
 use super::membership::warn_of_rejected_changes;
 use super::push::SetPushArguments;
@@ -85,7 +86,7 @@ pub struct DirectoryArguments {
     /// A file with 64 hexadecimal digits: the key that encrypts the device's storage.
     #[arg(long, value_name = "FILE")]
     pub storage_key_file: Option<PathBuf>,
-    /// An HTTP proxy, as `http://USER:PASSWORD@HOST:PORT`. Default: HTTPS_PROXY or ALL_PROXY, except
+    /// A proxy, as `http://USER:PASSWORD@HOST:PORT` or with `socks5`. Default: HTTPS_PROXY or ALL_PROXY, except
     /// for the hosts in NO_PROXY and for loopback.
     #[arg(long, value_name = "URL")]
     pub proxy: Option<String>,
@@ -302,6 +303,7 @@ impl DirectoryArguments {
         };
         let opening = Client::open(&self.directory, options);
         let client = opening.await.map_err(add_open_hint)?;
+        #[cfg(unix)]
         suspend_on_terminal_stop(&client)?;
         let run_and_close = async {
             let result = command(&client).await;

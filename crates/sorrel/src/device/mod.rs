@@ -5,6 +5,7 @@ mod credit_command;
 mod formatting;
 mod handover;
 mod inbox;
+#[cfg(unix)]
 mod job_control;
 mod membership;
 mod push;

@@ -11,7 +11,7 @@ use sorrel_sync::StorageError;
 use super::copy_detection::record_checkpoint;
 use super::wal_file::read_wal_summary;
 use super::write_lock::is_busy;
-use super::{PAGE_BYTES, SqliteStorage, files};
+use super::{PAGE_BYTES, SqliteStorage, files, os};
 
 /// The log is reused from this size on. It is large, so that the checkpoint of a large blob delays neither
 /// its receipt nor its upload.
@@ -78,7 +78,7 @@ impl SqliteStorage {
     /// the current one to the later database. So SQLite first starts a generation and syncs its header, for a
     /// page that is never committed.
     fn erase_wal(&self) -> bool {
-        if !files::is_overwritten_in_place(&self.wal_path) {
+        if !os::is_overwritten_in_place(&self.wal_path) {
             return true;
         }
         let begin = (self.write_lock).begin_transaction(&self.connection, Some(Duration::ZERO));
@@ -148,7 +148,7 @@ mod tests {
             let is_erased = eraser.erase_wal();
 
             writer.end_read();
-            if files::is_overwritten_in_place(directory.path()) {
+            if os::is_overwritten_in_place(directory.path()) {
                 assert_eq!(is_erased, has_checkpoint && !has_reader, "index={index}");
             }
             assert_eq!(

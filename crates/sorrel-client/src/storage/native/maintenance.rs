@@ -19,9 +19,12 @@ impl SqliteStorage {
             Err(io::Error::other("an earlier sync failed"))
         } else {
             // SQLite holds no POSIX lock on the log, so closing this descriptor releases none.
-            File::open(&self.wal_path).and_then(|file| {
-                (file.sync_data()).inspect_err(|_| self.has_wal_sync_failed = true)
-            })
+            // Windows flushes only a handle with write access.
+            (File::options()
+                .read(true)
+                .write(cfg!(windows))
+                .open(&self.wal_path))
+            .and_then(|file| (file.sync_data()).inspect_err(|_| self.has_wal_sync_failed = true))
         };
         result.map_err(|error| match files::is_lack_of_space(&error) {
             true => StorageError::Full,

@@ -5,7 +5,7 @@
 
 use sorrel_sync::StorageError;
 
-use super::{PAGE_BYTES, SqliteStorage, files};
+use super::{PAGE_BYTES, SqliteStorage, files, os};
 
 const MAX_MARGIN_BYTES: u64 = 8 << 20;
 
@@ -64,7 +64,7 @@ impl SqliteStorage {
         let growth_bytes = database_bytes.saturating_sub(initial_bytes);
         let database_path = self.get_directory().join(files::DATABASE_FILE_NAME);
         if growth_bytes > 0
-            && let Ok(space) = files::read_disk_space(self.get_directory())
+            && let Ok(space) = os::read_disk_space(self.get_directory())
             && let Ok(Some(file_bytes)) = files::read_file_size(&database_path)
         {
             let mut margin_bytes = MAX_MARGIN_BYTES.min(space.total_bytes / VOLUME_RATIO);

@@ -3,19 +3,15 @@
 //!
 //! The file has no content, and every operation on it may fail without harm.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
 use sorrel_sync::StorageError;
 
 use super::SqliteStorage;
-use super::files::{
-    DATABASE_FILE_NAME, FILE_MODE, get_allocated_bytes, read_disk_space, read_metadata, write_zeros,
-};
+use super::files::{DATABASE_FILE_NAME, allow_absence, write_zeros};
+use super::os::{allocate_file, build_private_options, read_disk_space, read_file_status};
 
 const RESERVE_FILE_NAME: &str = "device.reserve";
 
@@ -91,29 +87,21 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         return fs::remove_file(path);
     }
     // A copy of the reserve can be sparse.
-    let reserve_bytes = read_metadata(&path)?.map_or(0, |metadata| {
-        metadata.len().min(get_allocated_bytes(&metadata))
-    });
+    let reserve_bytes = allow_absence(read_file_status(&path))?
+        .map_or(0, |status| status.size_bytes.min(status.allocated_bytes));
     let free_bytes = read_free_bytes(directory)?;
     let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
     if added_bytes == 0 {
         return Ok(());
     }
-    let mut options = OpenOptions::new();
-    let file = (options
+    let file = (build_private_options()
         .write(true)
         .create(true)
-        .truncate(false)
-        .mode(FILE_MODE))
+        .truncate(false))
     .open(path)?;
-    match fallocate(
-        &file,
-        FallocateFlags::empty(),
-        0,
-        reserve_bytes + added_bytes,
-    ) {
-        Err(Errno::OPNOTSUPP) => write_zeros(&file, reserve_bytes..reserve_bytes + added_bytes),
-        result => Ok(result?),
+    match allocate_file(&file, reserve_bytes + added_bytes)? {
+        true => Ok(()),
+        false => write_zeros(&file, reserve_bytes..reserve_bytes + added_bytes),
     }
 }
 

@@ -6,7 +6,7 @@
 
 use sorrel_sync::StorageError;
 
-use super::{PAGE_BYTES, SqliteStorage, convert_error, files};
+use super::{PAGE_BYTES, SqliteStorage, convert_error, os};
 
 /// The value of `PRAGMA auto_vacuum` with which free pages can be returned in place.
 const INCREMENTAL_VACUUM: u32 = 2;
@@ -64,7 +64,7 @@ impl SqliteStorage {
     fn can_erase_tail(&self) -> Result<bool, StorageError> {
         let database_bytes = self.query_database_bytes()?;
         let step_bytes = u64::from(STEP_PAGES) * PAGE_BYTES;
-        Ok(files::is_overwritten_in_place(&self.wal_path)
+        Ok(os::is_overwritten_in_place(&self.wal_path)
             && (self.require_space(database_bytes, database_bytes + step_bytes)).is_ok()
             && (self.is_wal_empty() || self.truncate_wal().unwrap_or(false)))
     }
@@ -172,7 +172,10 @@ mod tests {
 
                 recovered.release_free_pages().unwrap();
 
-                let metadata = copy.path().join(files::DATABASE_FILE_NAME).metadata();
+                let metadata = copy
+                    .path()
+                    .join(crate::storage::DATABASE_FILE_NAME)
+                    .metadata();
                 assert!(metadata.unwrap().len() < 51 * VALUE_BYTES as u64);
                 recovered.begin().unwrap();
                 assert!(recovered.scan(&[], &[u8::MAX], usize::MAX).unwrap() == entries);

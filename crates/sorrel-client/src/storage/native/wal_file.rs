@@ -3,8 +3,7 @@
 //! SQLite holds no POSIX lock on that file, so closing a descriptor of it releases none.
 
 use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 
 const WAL_HEADER_BYTES: usize = 32;
@@ -25,14 +24,15 @@ pub(super) struct WalSummary {
 
 pub(super) fn read_wal_summary(wal_path: &Path) -> io::Result<WalSummary> {
     let mut summary = WalSummary::default();
-    let result = File::open(wal_path).and_then(|file| -> io::Result<()> {
+    let result = File::open(wal_path).and_then(|mut file| -> io::Result<()> {
         let mut header = [0; WAL_HEADER_BYTES];
-        file.read_exact_at(&mut header, 0)?;
+        file.read_exact(&mut header)?;
         let page_bytes = u32::from_be_bytes(header.as_chunks().0[2]);
         let mut frame = [0; FRAME_HEADER_BYTES + APPLICATION_ID_OFFSET + 4];
         summary.end_offset = WAL_HEADER_BYTES as u64;
         loop {
-            file.read_exact_at(&mut frame, summary.end_offset)?;
+            file.seek(SeekFrom::Start(summary.end_offset))?;
+            file.read_exact(&mut frame)?;
             // Frames with other salts remain from before the log was last restarted.
             if frame[8..16] != header[16..24] {
                 return Ok(());

@@ -11,8 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use rusqlite::{Connection, ErrorCode};
-use rustix::fs::{FlockOperation, flock};
-use rustix::io::Errno;
+
+use super::os::{LockKind, try_lock_file, unlock_file};
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const YIELD_DURATION: Duration = Duration::from_millis(2);
@@ -33,11 +33,10 @@ impl WriteLock {
         connection: &Connection,
         timeout: Option<Duration>,
     ) -> rusqlite::Result<()> {
-        // Errors of `lock_file` are ignored throughout: it affects fairness, never exclusion. The
-        // standard library's `File::try_lock` is unsupported on Android.
-        match flock(&self.lock_file, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => drop(flock(&self.lock_file, FlockOperation::Unlock)),
-            Err(Errno::WOULDBLOCK) => thread::sleep(YIELD_DURATION),
+        // Errors of `lock_file` are ignored throughout: it affects fairness, never exclusion.
+        match try_lock_file(&self.lock_file, LockKind::Exclusive) {
+            Ok(true) => drop(unlock_file(&self.lock_file)),
+            Ok(false) => thread::sleep(YIELD_DURATION),
             Err(_) => {}
         }
         self.retry_as_waiter(timeout.unwrap_or(self.timeout), || {
@@ -67,10 +66,11 @@ impl WriteLock {
     ) -> rusqlite::Result<T> {
         let mut is_waiter = false;
         let result = retry_for(timeout, operation, || {
-            is_waiter |= flock(&self.lock_file, FlockOperation::NonBlockingLockShared).is_ok();
+            is_waiter =
+                is_waiter || try_lock_file(&self.lock_file, LockKind::Shared).unwrap_or(false);
         });
         if is_waiter {
-            let _ = flock(&self.lock_file, FlockOperation::Unlock);
+            let _ = unlock_file(&self.lock_file);
         }
         result
     }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
 use sorrel_client::SendOptions;
@@ -39,7 +39,7 @@ impl SendSpool {
 
     /// After an error, the queue is unchanged.
     pub fn push_send(&mut self, options: &SendOptions, data: &[u8]) -> io::Result<()> {
-        let file = match &self.file {
+        let mut file = match &self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.directory)?),
         };
@@ -47,18 +47,20 @@ impl SendSpool {
         sealed.extend([0; TAG_BYTES]);
         self.key.seal(nonce, &[], &mut sealed);
         let entry = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
-        file.write_all_at(&entry, self.write_offset)?;
+        file.seek(SeekFrom::Start(self.write_offset))?;
+        file.write_all(&entry)?;
         self.write_offset += entry.len() as u64;
         Ok(())
     }
 
     pub fn pop_send(&mut self) -> io::Result<Option<Send>> {
-        let Some(file) = self.file.as_ref().filter(|_| !self.is_empty()) else {
+        let Some(mut file) = self.file.as_ref().filter(|_| !self.is_empty()) else {
             return Ok(None);
         };
         let mut offset = self.read_offset;
         let mut read_next = |buffer: &mut [u8]| {
-            file.read_exact_at(buffer, offset)?;
+            file.seek(SeekFrom::Start(offset))?;
+            file.read_exact(buffer)?;
             offset += buffer.len() as u64;
             io::Result::Ok(())
         };

@@ -4,17 +4,15 @@
 //! the modification time of an empty file, which needs neither space nor an fsync. A kill in between, a
 //! power loss or a `chmod` only causes a needless verification.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::time::SystemTime;
 
-use rustix::fs::{FlockOperation, flock};
-use rustix::io::Errno;
 use sorrel_sync::StorageError;
 
-use super::file_id::get_change_time;
 use crate::storage::native::files;
+use crate::storage::native::os::{LockKind, read_file_status, try_lock_file, unlock_file};
 
 const TIME_FILE_NAME: &str = "device.checkpoint";
 
@@ -45,7 +43,7 @@ pub(in crate::storage) fn record_checkpoint<T>(
     let Ok(time_file) = open_time_file(directory) else {
         return checkpoint();
     };
-    let _ = flock(&time_file, FlockOperation::NonBlockingLockExclusive);
+    let _ = try_lock_file(&time_file, LockKind::Exclusive);
     let previous_time = read_change_time(directory).ok();
     let result = checkpoint();
     // A checkpoint that had nothing to write must not hide the write of another program.
@@ -55,7 +53,7 @@ pub(in crate::storage) fn record_checkpoint<T>(
         let _ = time_file.set_modified(time);
     }
     // Closing the file would leave the lock to a child that the app has forked meanwhile.
-    let _ = flock(&time_file, FlockOperation::Unlock);
+    let _ = unlock_file(&time_file);
     result
 }
 
@@ -63,14 +61,13 @@ fn is_unchanged(directory: &Path) -> io::Result<bool> {
     let time_file = File::open(directory.join(TIME_FILE_NAME))?;
     // A process that is in a checkpoint has made this check itself.
     Ok(
-        flock(&time_file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK)
+        matches!(try_lock_file(&time_file, LockKind::Shared), Ok(false))
             || time_file.metadata()?.modified()? == read_change_time(directory)?,
     )
 }
 
 fn read_change_time(directory: &Path) -> io::Result<SystemTime> {
-    fs::metadata(directory.join(files::DATABASE_FILE_NAME))
-        .map(|metadata| get_change_time(&metadata))
+    Ok(read_file_status(&directory.join(files::DATABASE_FILE_NAME))?.change_time)
 }
 
 fn open_time_file(directory: &Path) -> io::Result<File> {

@@ -4,13 +4,13 @@
 //! *instance file*, and stores an offset that keeps the instance ID the same. A backup has the offset of
 //! an earlier file. Two names alternate, so that the committed offset has its file after any crash.
 
-use std::fs::{self, Metadata};
 use std::path::PathBuf;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
 use sorrel_sync::StorageError;
 
 use super::file_id::{Evidence, build_file_id, replace_file};
+use crate::storage::native::os::{FileStatus, read_file_status};
 use crate::storage::native::{SqliteStorage, files};
 
 const SELECT_RECORD: &str = "SELECT file_identity FROM settings";
@@ -114,7 +114,7 @@ impl SqliteStorage {
     }
 
     fn examine_files(&self, record: InstanceRecord) -> io::Result<Instance> {
-        let database = fs::metadata(self.get_directory().join(files::DATABASE_FILE_NAME))?;
+        let database = read_file_status(&self.get_directory().join(files::DATABASE_FILE_NAME))?;
         let database_id = Evidence::BirthTime.compute_file_id(&database);
         Ok(Instance {
             id: database_id ^ record.offset ^ self.read_file_id(record)?,
@@ -129,8 +129,8 @@ impl SqliteStorage {
         Ok(metadata.map_or(0, |metadata| record.evidence.compute_file_id(&metadata)))
     }
 
-    fn read_file_metadata(&self, record: InstanceRecord) -> io::Result<Option<Metadata>> {
-        files::read_metadata(&self.get_instance_path(record.file_index))
+    fn read_file_metadata(&self, record: InstanceRecord) -> io::Result<Option<FileStatus>> {
+        files::allow_absence(read_file_status(&self.get_instance_path(record.file_index)))
     }
 
     fn get_instance_path(&self, file_index: u8) -> PathBuf {
@@ -170,10 +170,10 @@ mod tests {
         storage.unwrap().get_instance_id()
     }
 
-    #[cfg(target_os = "linux")]
     #[test]
     fn changes_for_a_copy_with_the_same_inodes_and_birth_times() {
-        for evidence in [Evidence::Allocation, Evidence::ChangeTime] {
+        let allocation = cfg!(target_os = "linux").then_some(Evidence::Allocation);
+        for evidence in allocation.into_iter().chain([Evidence::ChangeTime]) {
             let (directory, original_id) = create_directory(evidence);
             assert_eq!(read_instance_id(directory.path()), original_id);
 

@@ -6,7 +6,6 @@
 
 use std::fs::OpenOptions;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -126,7 +125,7 @@ fn connect_with_wal(database_path: &Path) -> rusqlite::Result<Connection> {
 /// Reads the database file alone. Only SQLite may open it: closing any other descriptor would drop the
 /// locks of this process's connections.
 fn connect_without_wal(database_path: &Path) -> rusqlite::Result<Connection> {
-    let bytes = database_path.as_os_str().as_bytes().iter();
+    let bytes = database_path.as_os_str().as_encoded_bytes().iter();
     let escaped_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
     Connection::open_with_flags(format!("file:{escaped_path}?immutable=1"), flags)
