@@ -13,6 +13,7 @@ Open.
 **Further cases**, found by a model that tested the devices:
 
 - `peer_restored`: the peer was itself restored since the backup. The ticket of its new ID is a first ticket too.
-- `slow_send`: at 1 s of round trip, the rejection, the slot reads and the second request do not fit the 3 s that `send` waits before it exits, or the 1 s of `shutdown`. The lookup is not stored, so the next process begins it again.
+- `slow_send`: at 1 s of round trip, the rejection, the slot reads and the second request did not fit the 3 s that `send` waits before it exits and the 1 s of a close. That expected failure was a race, and passed once on a loaded machine.
+  A close now also waits four times the connection's handshake, at most 10 s in all, and the case passes. `suspend` keeps its second. The lookup is not stored, so the next process begins it again.
 
-**Tests.** `test_restored_device_wakes_a_peer_that_registered_after_the_backup`, and those cases of `test_restored_device_wakes_a_registered_peer`, are expected failures.
+**Tests.** `test_restored_device_wakes_a_peer_that_registered_after_the_backup`, and the case `peer_restored` of `test_restored_device_wakes_a_registered_peer`, are expected failures.

@@ -9,13 +9,10 @@ from harness.faults import SlowLink
 from harness.processes import wait_until
 from harness.services import PushService
 
-KNOWN_CASES = [
-    pytest.param(case, marks=pytest.mark.known_issue("20.207"))
-    for case in ["slow_send", "peer_restored"]
-]
+KNOWN_CASE = pytest.param("peer_restored", marks=pytest.mark.known_issue("20.207"))
 
 
-@pytest.mark.parametrize("case", ["endpoint_removed", *KNOWN_CASES])
+@pytest.mark.parametrize("case", ["endpoint_removed", "slow_send", KNOWN_CASE])
 def test_restored_device_wakes_a_registered_peer(root, case, has_trigger, timeout_s):
     service, cluster = PushService(), Cluster(root)
     cluster.add_notifier(service.origin)

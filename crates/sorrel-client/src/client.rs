@@ -293,7 +293,7 @@ impl Client {
     /// Ends the current transaction, disconnects, and returns with no lock held that could block
     /// another process. Call it before the operating system suspends this one.
     ///
-    /// It overtakes queued calls and never waits for another process. Like [`Self::close`], it waits up to
+    /// It overtakes queued calls and never waits for another process. It waits up to
     /// a second for the relay if wake-ups depend on that. Those calls and later ones wait
     /// for [`Self::resume`], so first await the sends that must survive a kill.
     pub async fn suspend(&self) {
@@ -308,6 +308,7 @@ impl Client {
     }
 
     /// Commits the calls made so far, disconnects and releases the directory, for every clone.
+    /// Due wake-ups get a second, or up to 10 s on a slow link.
     /// An open call of the credit source first gets up to 10 s from its start, to keep its tokens.
     pub async fn close(&self) {
         self.resume().await;

@@ -297,6 +297,11 @@ impl<S: Storage> Driver<S> {
         }
     }
 
+    /// Returns how long the last connection has taken to open.
+    pub(crate) fn get_handshake_duration(&self) -> Duration {
+        self.failover.handshake_duration
+    }
+
     /// Returns whether the device is idle and the kernel has all its messages, so that a process
     /// that has flushed its acknowledgments can exit without causing a redelivery.
     pub fn is_idle(&self) -> bool {

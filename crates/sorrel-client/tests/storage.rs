@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
@@ -96,8 +96,11 @@ fn remembers_whether_release_0_1_0_has_opened_another_file() {
         create_storage(directory.path(), &options);
         let path = directory.path().join("device.sqlite");
         let metadata = path.metadata().unwrap();
-        let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
-        let birth_time = birth_time.duration_since(UNIX_EPOCH).unwrap().as_nanos();
+        let birth_time = metadata.created().unwrap_or(std::time::UNIX_EPOCH);
+        let birth_time = birth_time
+            .duration_since(std::time::UNIX_EPOCH)
+            .unwrap()
+            .as_nanos();
         let identity = format!("{}/{birth_time}", metadata.ino() + u64::from(is_copy));
         (rusqlite::Connection::open(&path).unwrap())
             .execute("UPDATE settings SET file_identity = ?1", [identity])

@@ -11,6 +11,7 @@ pub mod device;
 #[cfg(unix)]
 pub mod issuer;
 pub mod json;
+#[cfg_attr(windows, allow(dead_code, reason = "only the servers write a log"))]
 pub mod logging;
 pub mod output;
 #[cfg(unix)]

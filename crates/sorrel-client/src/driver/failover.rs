@@ -32,7 +32,7 @@ pub(super) struct Failover {
     is_foreground: bool,
     stage: Stage,
     stage_factor: u32,
-    handshake_duration: Duration,
+    pub handshake_duration: Duration,
     last_input_time: Instant,
 }
 

@@ -16,6 +16,11 @@ const LOCK_WAIT_INTERVAL: Duration = Duration::from_millis(10);
 /// Longest delay of a disconnection for wake-ups. It covers two round trips and a gateway's random delay.
 const WAKE_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A close also waits for this many handshakes of the link, within the maximum. They cover a rejected
+/// ticket, the search for its replacement and the second request.
+const CLOSING_HANDSHAKE_COUNT: u32 = 4;
+const MAX_CLOSING_TIMEOUT: Duration = Duration::from_secs(10);
+
 enum LockWait {
     /// The lock is held, or the commit will report why it cannot be.
     Finished,
@@ -51,11 +56,13 @@ impl Worker {
             }
             self.run_reads(&mut batch);
             if !self.should_connect() && self.driver.get_connection_state().is_connected() {
-                self.finish_wake_ups().await;
+                self.finish_wake_ups(WAKE_UP_TIMEOUT).await;
                 self.disconnect();
             }
         }
-        self.finish_wake_ups().await;
+        let link_delay = self.driver.get_handshake_duration() * CLOSING_HANDSHAKE_COUNT;
+        self.finish_wake_ups((WAKE_UP_TIMEOUT + link_delay).min(MAX_CLOSING_TIMEOUT))
+            .await;
         // SQLite deletes the log only if no other process has the directory open.
         self.truncate_wal();
     }
@@ -143,7 +150,7 @@ impl Worker {
         reply: oneshot::Sender<()>,
         controls: &mut mpsc::Receiver<Control>,
     ) {
-        self.finish_wake_ups().await;
+        self.finish_wake_ups(WAKE_UP_TIMEOUT).await;
         self.disconnect();
         self.truncate_wal();
         let _ = reply.send(());
@@ -154,7 +161,7 @@ impl Worker {
 
     /// Tells the members that this device stops listening, and sends the wake-ups that are due. It gives
     /// up if another process has the lock: the connection's will then wakes this device.
-    async fn finish_wake_ups(&mut self) {
+    async fn finish_wake_ups(&mut self, time_limit: Duration) {
         self.is_stopping = true;
         if self.update_listening() {
             let finish = async {
@@ -166,7 +173,7 @@ impl Worker {
                     self.driver.wait_for_input().await;
                 }
             };
-            let _ = timeout(WAKE_UP_TIMEOUT, finish).await;
+            let _ = timeout(time_limit, finish).await;
         }
         let _ = timeout(Duration::ZERO, self.driver.flush_messages()).await;
         self.is_stopping = false;
