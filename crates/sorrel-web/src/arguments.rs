@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use js_sys::{Array, Number, Reflect, Uint8Array};
 use sorrel_client::{
-    BlobId, BlobSelector, Cursor, DeviceId, LinkCode, PushEndpoint, RelayUrl, SendOptions,
-    WebPushKeys,
+    BlobId, BlobSelector, Cursor, DeviceId, LinkCode, PushEndpoint, RecordId, RelayUrl,
+    SendOptions, WebPushKeys,
 };
 use wasm_bindgen::{JsCast, JsValue};
 
@@ -41,9 +41,12 @@ impl Arguments {
     }
 
     pub fn read_send_options(&self) -> Parsed<SendOptions> {
-        let mut options = SendOptions::from_key(self.read::<Option<String>>("key")?.as_deref());
-        options.is_silent = self.read_flag("isSilent")?;
-        Ok(options)
+        Ok(SendOptions {
+            key: self.read("key")?,
+            is_silent: self.read_flag("isSilent")?,
+            is_retained: self.read_flag("isRetained")?,
+            replaces: self.read::<Option<_>>("replaces")?.unwrap_or_default(),
+        })
     }
 }
 
@@ -95,7 +98,7 @@ parse_with!(Bytes => |value, name| {
     let bytes = value.dyn_ref().map(Uint8Array::to_vec).or_else(|| value.as_string().map(Into::into));
     require_type(bytes.map(Into::into), name, "a Uint8Array or a string")
 });
-parse_with!(Cursor, DeviceId, LinkCode, RelayUrl => |value, name| {
+parse_with!(Cursor, DeviceId, LinkCode, RecordId, RelayUrl => |value, name| {
     (String::from_js(value, name)?.parse()).map_err(|cause| CallError::from_invalid_argument(name, cause))
 });
 parse_with!(BlobId => |value, name| {

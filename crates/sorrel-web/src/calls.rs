@@ -40,6 +40,8 @@ pub async fn run_call(mut client: Client, method: &str, arguments: Arguments) ->
         "getBlobState" => call!(get_blob_state(read_blob()?)),
         "waitUntilSent" => call!(wait_until_sent(read_blob()?)),
         "waitUntilDelivered" => call!(wait_until_delivered(read_blob()?)),
+        "deleteBlobs" => call!(delete_blobs(&arguments.read::<Vec<_>>("ids")?)),
+        "waitUntilDeleted" => call!(wait_until_deleted()),
         "readInbox" => call!(read_inbox(
             arguments.read("after")?,
             arguments.read("limit")?

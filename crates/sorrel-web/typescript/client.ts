@@ -9,6 +9,7 @@ import type {
   InboxEntry,
   Progress,
   PushEndpoint,
+  RecordId,
   RejectedChange,
   SendOptions,
   SendReceipt,
@@ -100,6 +101,16 @@ export class DeviceClient {
   /** Waits until every member has acknowledged `blob`, however long one of them stays offline. */
   waitUntilDelivered(blob: BlobId | number, options?: WaitOptions): Promise<void> {
     return this.#call("waitUntilDelivered", { ...options, blob });
+  }
+
+  /** Deletes the blobs `ids` on every member, or none if one is unknown. It works offline. */
+  deleteBlobs(ids: RecordId[]): Promise<void> {
+    return this.#call("deleteBlobs", { ids });
+  }
+
+  /** Waits until the deletions of the earlier `deleteBlobs` calls are sent. */
+  waitUntilDeleted(options?: WaitOptions): Promise<void> {
+    return this.#call("waitUntilDeleted", options);
   }
 
   /** Returns up to `limit` entries after `after`, fewer once they total about 4 MiB. Empty at the end. */

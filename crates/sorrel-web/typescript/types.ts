@@ -41,6 +41,10 @@ export interface SendOptions {
   key?: string;
   /** The blob wakes no device. */
   isSilent?: boolean;
+  /** No device prunes the blob, or its sender's later ones, until it is deleted or replaced. */
+  isRetained?: boolean;
+  /** Blobs to delete once this one is sent. They wait until they number 256 or total 1 MiB, or for `deleteBlobs`. */
+  replaces?: RecordId[];
 }
 
 export interface WaitOptions {
@@ -93,7 +97,7 @@ export type InboxContent =
   /** Blobs that were deleted before the app read their entries. */
   | ({ type: "erased" } & BlobRange)
   /** The app of `sender` has deleted or replaced the blobs `ids`. */
-  | { type: "deletion"; sender: string; seq: number; ids: string[]; isReplacement: boolean }
+  | { type: "deletion"; sender: DeviceId; seq: number; ids: RecordId[]; isReplacement: boolean }
   /** A blob that was reported as deferred or lost. It may follow later blobs of its sender. */
   | ({ type: "backfill"; mayBeDuplicate: boolean } & StoredBlob)
   /** A restored sender has repeated the key and the bytes of the blob `first`. */

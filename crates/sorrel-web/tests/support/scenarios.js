@@ -67,6 +67,31 @@ export function defineScenarios(startApp) {
     assert.ok(hasText(join(directory, "phone"), "secret of the"));
   });
 
+  test("replaces and deletes blobs, and erases those that a peer has deleted", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const app = await startApp(context, directory);
+    await joinGroup(app, phone, manifest.web_url);
+    const [ids, remainingIds] = await app.run(async ({ client }) => {
+      const [first, second] = await client.sendBatch([{ data: "version 1" }, { data: "mistake" }]);
+      const ids = [first?.id ?? "", second?.id ?? ""];
+      const third = await client.send("version 2", { replaces: ids.slice(0, 1), isRetained: true });
+      await client.waitUntilSent(third);
+      await client.deleteBlobs(ids.slice(1));
+      await client.waitUntilDeleted();
+      return [[...ids, third.id], (await client.readOwnBlobs()).map(({ id }) => id)];
+    });
+    assert.deepEqual(remainingIds, ids.slice(2));
+    const listDeletedIds = () => phone.listEvents("deletion").flatMap((event) => event.ids);
+    await waitUntil(context, () => listDeletedIds().length >= 2);
+    assert.deepEqual(listDeletedIds().sort(), ids.slice(0, 2).sort());
+
+    await phone.sendBlobs(["secret"]);
+    assert.deepEqual(await readTexts(app, 1), ["secret"]);
+    await phone.runCommand("delete", "--timeout", "10m", phone.listEvents("queued")[0].id);
+    await readTexts(app, 2);
+    assert.deepEqual(await readTexts(app, 2), ["erased", "deletion"]);
+  });
+
   test("fetches evicted blobs from a peer", TEST_OPTIONS, async (context) => {
     const deviceOptions = ["--release-after", "1s"];
     const { directory, relayDirectory, manifest, phone, phoneId } = await createGroup(context, { deviceOptions });
