@@ -174,7 +174,7 @@ export class DeviceClient {
 
   /** Without `isForced`, it fails and changes nothing if blobs could be lost with that device. */
   removeDevice(deviceId: DeviceId, options?: WaitOptions & { isForced?: boolean }): Promise<void> {
-    return this.#call("removeDevice", { ...options, deviceId });
+    return this.#call("removeDevice", { ...options, deviceId }, false);
   }
 
   /** Without `isForced`, it fails and changes nothing while only this device has some blobs. */
@@ -189,7 +189,7 @@ export class DeviceClient {
 
   /** Returns the roster changes that were rejected after their call had ended, each once. */
   takeRejectedChanges(): Promise<RejectedChange[]> {
-    return this.#call("takeRejectedChanges");
+    return this.#call("takeRejectedChanges", {}, false);
   }
 
   /** Syncs until what was due at the call is done. An offline client connects for the duration of the call. */

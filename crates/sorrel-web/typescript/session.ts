@@ -90,7 +90,7 @@ export class Session implements TransportListener {
     for (const [id, pending] of this.#pendingRequests) {
       if (pending.isPosted && !pending.isRepeatable) {
         this.#pendingRequests.delete(id);
-        const message = "the leading tab has closed, and this send without a key may have been committed";
+        const message = "the leading tab has closed, and this call may have been committed";
         pending.reject(new SorrelError("interrupted", message));
       }
     }

@@ -235,7 +235,7 @@ export type ErrorKind =
   | "storageLost"
   /** Another Node process has the directory open. */
   | "storageLocked"
-  /** The leading tab closed during a send without a key, which may have been committed. */
+  /** The leading tab closed during a call that cannot be repeated safely, and that may have been committed. */
   | "interrupted"
   | "invalidArgument"
   | "deviceExists"

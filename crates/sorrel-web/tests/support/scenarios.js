@@ -86,10 +86,11 @@ export function defineScenarios(startApp) {
     assert.deepEqual(listDeletedIds().sort(), ids.slice(0, 2).sort());
 
     await phone.sendBlobs(["secret"]);
-    assert.deepEqual(await readTexts(app, 1), ["secret"]);
+    // The own deletions have entries too.
+    assert.deepEqual(await readTexts(app, 3), ["deletion", "deletion", "secret"]);
     await phone.runCommand("delete", "--timeout", "10m", phone.listEvents("queued")[0].id);
-    await readTexts(app, 2);
-    assert.deepEqual(await readTexts(app, 2), ["erased", "deletion"]);
+    await readTexts(app, 4);
+    assert.deepEqual(await readTexts(app, 4), ["deletion", "deletion", "erased", "deletion"]);
   });
 
   test("fetches evicted blobs from a peer", TEST_OPTIONS, async (context) => {
