@@ -33,8 +33,6 @@ pub mod relay_url;
 pub mod root_chain;
 #[cfg(feature = "server")]
 pub mod secrets;
-#[cfg(feature = "server")]
-pub mod tick;
 #[cfg(not(target_family = "wasm"))]
 pub mod tls;
 

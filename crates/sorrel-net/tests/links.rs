@@ -55,23 +55,6 @@ async fn reports_the_role_of_the_peer_after_a_pem_round_trip() {
 }
 
 #[tokio::test]
-async fn sends_buffered_frames_in_one_message_after_a_flush() {
-    let [client, server] = open_link().await;
-    let (_client_reader, sender) = client.split(1 << 20);
-    let (mut reader, _server_sender) = server.split(1 << 20);
-    assert!(!sender.flush_frames());
-    sender.try_buffer_frame(&1u8).unwrap();
-    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    sender.try_buffer_frame(&2u8).unwrap();
-    assert!(sender.flush_frames());
-    assert_eq!(reader.read_message().await.unwrap()[..], [1, 2]);
-
-    // A whole message needs no flush.
-    sender.try_buffer_frame(&"x".repeat(64 << 10)).unwrap();
-    assert!(reader.read_message().await.unwrap().len() > 64 << 10);
-}
-
-#[tokio::test]
 async fn rejects_a_server_that_is_not_the_expected_node() {
     let authority = CertificateAuthority::generate().unwrap();
     let other_authority = CertificateAuthority::generate().unwrap();
@@ -143,23 +126,6 @@ async fn reports_an_oversize_frame_a_full_queue_and_a_closed_link() {
         server_reader.read_message().await,
         Err(LinkError::Closed)
     ));
-}
-
-#[tokio::test]
-async fn delivers_a_frame_that_was_forced_into_a_full_queue() {
-    let [client, server] = open_link().await;
-    let (_client_reader, sender) = client.split(1);
-    let (mut reader, _) = server.split(0);
-    assert!(sender.has_room());
-    assert_eq!(sender.try_send_frame(&1_u8), Ok(()));
-    assert!(!sender.has_room());
-    assert_eq!(sender.force_send_frame(&2_u8), Ok(()));
-
-    assert_eq!(sender.wait_for_room().await, Ok(()));
-    assert_eq!(reader.read_message().await.unwrap(), [1, 2].as_slice());
-    sender.close();
-    assert!(!sender.has_room());
-    assert_eq!(sender.force_send_frame(&3_u8), Err(SendError::Closed));
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 pub use frame_buffer::FrameBuffer;
 pub use listener::LinkListener;
-pub use sender::{LinkOutput, LinkSender, SendError};
+pub use sender::{LinkSender, SendError};
 pub use socket::LinkSocket;
 
 use crate::credentials::{Credentials, CredentialsError, Role};
@@ -223,25 +223,15 @@ impl Link {
 
     /// Spawns the task that writes to the link, with a send queue of `capacity_bytes`.
     pub fn split(self, capacity_bytes: usize) -> (LinkReader, LinkSender) {
-        let (reader, sender, writer) = self.into_parts(capacity_bytes);
-        tokio::spawn(writer);
-        (reader, sender)
-    }
-
-    /// Like [`Self::split`], but the caller runs the writer, which ends with the link.
-    pub fn into_parts(
-        self,
-        capacity_bytes: usize,
-    ) -> (LinkReader, LinkSender, impl Future<Output = ()> + Send) {
         let (read_half, write_half) = tokio::io::split(self.stream);
         let (sender, queue) = sender::create_queue(capacity_bytes);
-        let writer = Arc::clone(&queue).run_writer(write_half);
+        tokio::spawn(Arc::clone(&queue).run_writer(write_half));
         let reader = LinkReader {
             stream: read_half,
             buffer: BytesMut::new(),
             queue,
         };
-        (reader, sender, writer)
+        (reader, sender)
     }
 
     async fn from_handshake(

@@ -1,4 +1,4 @@
-//! The send queue of a link and the task that drains it.
+//! The send queue of a link on Tokio, and the task that drains it.
 //!
 //! Frames are encoded straight into one shared buffer. The writer task takes the whole buffer at
 //! once, so every frame queued during a write shares the next TLS records and system call.
@@ -7,7 +7,6 @@ use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
 use serde::Serialize;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::sync::Notify;
@@ -21,9 +20,6 @@ use crate::tls::TlsStream;
 /// The queue takes frames while it holds less than its capacity, besides the batch being written.
 #[derive(Clone)]
 pub struct LinkSender(Arc<Queue>);
-
-/// The other end of a [`LinkSender`] without a socket, for a caller that moves the messages itself.
-pub struct LinkOutput(Arc<Queue>);
 
 /// Why a frame was not queued.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -62,36 +58,15 @@ struct Batch {
 }
 
 impl LinkSender {
-    /// Returns a sender whose messages wait in the returned output.
-    pub fn create_detached(capacity_bytes: usize) -> (Self, LinkOutput) {
-        let (sender, queue) = create_queue(capacity_bytes);
-        (sender, LinkOutput(queue))
-    }
-
     /// Queues `frame` without waiting.
     pub fn try_send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
-        self.0.push_frame(frame, self.0.capacity_bytes, true)
-    }
-
-    /// Like [`Self::try_send_frame`], but `frame` waits for [`Self::flush_frames`], or until a
-    /// whole message is queued.
-    pub fn try_buffer_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
-        self.0.push_frame(frame, self.0.capacity_bytes, false)
-    }
-
-    /// Wakes the writer task for the queued frames. Returns whether there are any.
-    pub fn flush_frames(&self) -> bool {
-        let batch = self.0.lock_batch();
-        let has_frames = batch.frames.get_queued_bytes() > 0;
-        if has_frames {
-            self.0.request_flush(batch);
+        let mut batch = self.0.lock_batch();
+        batch.check_room(self.0.capacity_bytes)?;
+        batch.frames.push_frame(frame)?;
+        if !std::mem::replace(&mut batch.is_flush_requested, true) {
+            self.0.not_empty.notify_one();
         }
-        has_frames
-    }
-
-    /// Queues `frame` even if the queue is full, for a caller that has a bound of its own.
-    pub fn force_send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
-        self.0.push_frame(frame, usize::MAX, true)
+        Ok(())
     }
 
     /// Queues `frame`, waiting while the queue is full. Cancel safe.
@@ -104,14 +79,7 @@ impl LinkSender {
         }
     }
 
-    /// Returns whether the link is open and its queue is not full.
-    pub fn has_room(&self) -> bool {
-        let batch = self.0.lock_batch();
-        batch.check_room(self.0.capacity_bytes).is_ok()
-    }
-
-    /// Waits while the queue is full. Cancel safe.
-    pub async fn wait_for_room(&self) -> Result<(), SendError> {
+    async fn wait_for_room(&self) -> Result<(), SendError> {
         loop {
             let not_full = pin!(self.0.not_full.notified());
             let result = self.0.lock_batch().check_room(self.0.capacity_bytes);
@@ -135,20 +103,6 @@ impl LinkSender {
     /// Returns whether the link was closed, a write failed or the reader was dropped.
     pub fn is_closed(&self) -> bool {
         self.0.closed.is_cancelled()
-    }
-}
-
-impl LinkOutput {
-    /// Returns the messages that a writer task would take. Returns `None` once the link is closed.
-    pub fn take_messages(&self) -> Option<Vec<Bytes>> {
-        let mut batch = self.0.lock_batch();
-        if batch.is_closed {
-            return None;
-        }
-        Some(match std::mem::take(&mut batch.is_flush_requested) {
-            true => batch.frames.take_messages(),
-            false => Vec::new(),
-        })
     }
 }
 
@@ -180,28 +134,6 @@ impl Queue {
 
     pub(super) async fn wait_for_close(&self) {
         self.closed.cancelled().await;
-    }
-
-    fn push_frame<T: Serialize>(
-        &self,
-        frame: &T,
-        capacity_bytes: usize,
-        should_flush: bool,
-    ) -> Result<(), SendError> {
-        let mut batch = self.lock_batch();
-        batch.check_room(capacity_bytes)?;
-        batch.frames.push_frame(frame)?;
-        if should_flush || batch.frames.has_full_message() {
-            self.request_flush(batch);
-        }
-        Ok(())
-    }
-
-    fn request_flush(&self, mut batch: MutexGuard<'_, Batch>) {
-        if !std::mem::replace(&mut batch.is_flush_requested, true) {
-            drop(batch);
-            self.not_empty.notify_one();
-        }
     }
 
     async fn write_batches(&self, mut stream: WriteHalf<TlsStream>) -> io::Result<()> {
