@@ -111,14 +111,14 @@ impl PeerLinks {
     pub fn send_message(
         &self,
         links: &mut Links,
-        now: Duration,
+        write_at: Duration,
         node_id: NodeId,
         message: &PeerMessage,
     ) {
         if let Some(link) = self.open_links.get(&node_id)
             && links.get_queued_bytes(link.index) < SEND_QUEUE_BYTES
         {
-            let _ = links.get_frames(link.index, now).push_frame(message);
+            let _ = links.get_frames(link.index, write_at).push_frame(message);
         }
     }
 

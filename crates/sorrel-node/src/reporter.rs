@@ -11,7 +11,7 @@ use super::disk_monitor::DiskMonitor;
 use super::start_warning::StartWarning;
 use super::timings::{LatencyWindow, SharedTimings};
 use sorrel_relay::map::NodeState;
-use sorrel_relay::{ChannelCache, Node, NodeStatus};
+use sorrel_relay::{ChannelCache, DurationHistogram, Node, NodeStatus};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -68,10 +68,14 @@ impl Reporter {
         self.report.send_replace(Report::new(None));
     }
 
-    /// Returns whether that was due.
-    pub fn publish_status<S: Store + 'static>(&mut self, node: &Node<S>, now: Duration) -> bool {
+    /// Returns the durations of the node's quorums if that was due.
+    pub fn publish_status<S: Store + 'static>(
+        &mut self,
+        node: &Node<S>,
+        now: Duration,
+    ) -> Option<DurationHistogram> {
         if self.next_status_at.is_none_or(|next_at| now < next_at) {
-            return false;
+            return None;
         }
         self.next_status_at = Some(now + STATUS_INTERVAL);
         let (requested, durable) = node.get_commit_positions();
@@ -81,6 +85,7 @@ impl Reporter {
             log_changes(previous, &status);
         }
         self.start_warning.log_wait(now, self.node_id, &status);
+        let quorums = status.write_timings.quorums.clone();
         self.report.send_replace(Report::new(Some(status)));
         let entry = node.get_map().find_node(self.node_id);
         if entry.is_some_and(|entry| entry.state == NodeState::Removed)
@@ -91,7 +96,7 @@ impl Reporter {
                 "this node was removed from the cluster; stop it and erase its directory, and use `sorrel cluster add-node` to reuse the machine"
             );
         }
-        true
+        Some(quorums)
     }
 
     pub fn build_status<S: Store + 'static>(

@@ -2,16 +2,36 @@
 //!
 //! A tick starts with a commit. When that is durable the thread polls again, and writes once to each
 //! link, so the votes share a packet with everything else and wait for no further tick.
+//!
+//! With a moderate load and many peers, a tick has so few inputs that its wake-ups and its commit cost
+//! more than they do. Such a *sparse* tick grows while the measured quorum latency has room, and
+//! writes at its start, so that the thread wakes once.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use sorrel_relay::NodeConfig;
+use sorrel_relay::{DurationHistogram, NodeConfig};
 
 /// Each multiple of this rate adds `batch_interval_us` to the tick, up to [`MAX_LOAD_FACTOR`] in all.
 /// Below it the node has CPU to spare, and a longer tick would only add latency.
 const INPUTS_PER_S_PER_STEP: f64 = 10_000.0;
 const MAX_LOAD_FACTOR: f64 = 3.0;
+
+/// Below this rate a tick does not grow: the node is almost idle.
+const MIN_SPARSE_INPUTS_PER_S: f64 = 1_000.0;
+
+/// A sparse tick grows until it has this many inputs, and at most to this multiple of `batch_interval_us`.
+const SPARSE_INPUT_COUNT: f64 = 48.0;
+const MAX_SPARSE_FACTOR: u32 = 4;
+
+/// Sparse ticks shrink while the mean quorum of the node's writes takes longer.
+const TARGET_QUORUM_DURATION: Duration = Duration::from_millis(12);
+
+/// A quorum lasts about 2.5 ticks, so each sample corrects a quarter of the deviation from the target.
+const CORRECTION_GAIN: f64 = 0.1;
+
+/// Messages that no confirmation awaits may wait this many sparse ticks for another one on their link.
+const DEFERRAL_TICK_COUNT: u32 = 5;
 
 /// The rate of inputs is measured over this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +48,13 @@ pub struct TickSchedule {
     sampled_at: Duration,
     input_count: usize,
     load_interval: Duration,
+    /// What the rate of inputs asks for, and what the quorum latency allows.
+    sparse_interval: Duration,
+    max_sparse_interval: Duration,
+    /// The number and total duration of all quorums at the last sample.
+    quorum_totals: (u64, Duration),
+    /// The length of the current tick if it is sparse.
+    sparse_tick: Option<Duration>,
     /// Peer links in the last write.
     link_count: usize,
     ends_at: Duration,
@@ -45,14 +72,36 @@ impl TickSchedule {
         self.input_count += input_count;
     }
 
+    /// Call it about every 100 ms, with the totals since the start.
+    pub fn record_quorums(&mut self, quorums: &DurationHistogram) {
+        let (count, sum) = (quorums.counts.iter().sum(), quorums.sum);
+        let (previous_count, previous_sum) =
+            std::mem::replace(&mut self.quorum_totals, (count, sum));
+        let mean_s = (sum - previous_sum).as_secs_f64() / (count - previous_count).max(1) as f64;
+        let room_s = TARGET_QUORUM_DURATION.as_secs_f64() - mean_s;
+        let interval_s = self.max_sparse_interval.as_secs_f64() + CORRECTION_GAIN * room_s;
+        self.max_sparse_interval =
+            Duration::from_secs_f64(interval_s.max(0.0)).min(self.min_interval * MAX_SPARSE_FACTOR);
+    }
+
+    /// Returns how long a message may wait that no confirmation awaits.
+    pub fn get_deferral(&self) -> Duration {
+        self.sparse_tick.unwrap_or_default() * DEFERRAL_TICK_COUNT
+    }
+
     /// Starts a tick if the last one is over, and returns whether it did.
     pub fn try_start_tick(&mut self, now: Duration) -> bool {
         if self.write_deadline.is_some() || now < self.ends_at {
             return false;
         }
         let interval = self.compute_interval(now);
-        self.ends_at = now + interval;
-        self.write_deadline = Some(now + interval.mul_f64(MAX_COMMIT_SHARE));
+        let sparse_interval = self.sparse_interval.min(self.max_sparse_interval);
+        // A commit would outlast a shorter one, and its votes would wait for a third tick.
+        let is_sparse = sparse_interval > interval.max(self.min_interval * 2);
+        self.sparse_tick = is_sparse.then_some(sparse_interval);
+        self.ends_at = now + interval.max(sparse_interval);
+        let commit_share = if is_sparse { 0.0 } else { MAX_COMMIT_SHARE };
+        self.write_deadline = Some(now + (self.ends_at - now).mul_f64(commit_share));
         true
     }
 
@@ -82,6 +131,10 @@ impl TickSchedule {
             let inputs_per_s = std::mem::take(&mut self.input_count) as f64 / elapsed.as_secs_f64();
             let factor = (inputs_per_s / INPUTS_PER_S_PER_STEP).clamp(1.0, MAX_LOAD_FACTOR);
             self.load_interval = self.min_interval.mul_f64(factor);
+            self.sparse_interval = match inputs_per_s >= MIN_SPARSE_INPUTS_PER_S {
+                true => Duration::from_secs_f64(SPARSE_INPUT_COUNT / inputs_per_s),
+                false => Duration::ZERO,
+            };
         }
         (Duration::from_secs(self.link_count as u64) / self.peer_writes_per_s.get())
             .min(MAX_WRITE_INTERVAL)
@@ -95,6 +148,10 @@ impl TickSchedule {
             sampled_at: Duration::ZERO,
             input_count: 0,
             load_interval: min_interval,
+            sparse_interval: Duration::ZERO,
+            max_sparse_interval: min_interval * MAX_SPARSE_FACTOR,
+            quorum_totals: (0, Duration::ZERO),
+            sparse_tick: None,
             link_count: 0,
             ends_at: Duration::ZERO,
             write_deadline: None,
@@ -127,6 +184,39 @@ mod tests {
             schedule.record_inputs(inputs_per_s);
             schedule.record_write(link_count);
             assert_eq!(schedule.compute_interval(now).as_micros(), expected_us);
+        }
+    }
+
+    /// Runs 5 s in which a quorum takes `delay_ms` and 2.5 ticks. Returns the last tick in µs.
+    fn settle_tick(schedule: &mut TickSchedule, inputs_per_s: usize, delay_ms: u64) -> u128 {
+        let (mut quorums, mut tick) = (DurationHistogram::default(), Duration::ZERO);
+        (quorums.counts[0], quorums.sum) = schedule.quorum_totals;
+        for _ in 0..50 {
+            let now = schedule.sampled_at + SAMPLE_INTERVAL;
+            schedule.record_inputs(inputs_per_s / 10);
+            assert!(schedule.try_start_tick(now));
+            schedule.record_write(2);
+            tick = schedule.get_deadline() - now;
+            quorums.record_duration(Duration::from_millis(delay_ms) + tick * 5 / 2);
+            schedule.record_quorums(&quorums);
+        }
+        tick.as_micros()
+    }
+
+    #[test]
+    fn sparse_tick_grows_only_under_load_and_while_the_quorum_has_room() {
+        let mut schedule = create_schedule(1);
+        for (inputs_per_s, delay_ms, expected_us, is_sparse) in [
+            (300, 0, 1_000, false),
+            (4_000, 0, 4_000, true),
+            (4_000, 5, 2_800, true),
+            (4_000, 40, 1_000, false),
+            (4_000, 0, 4_000, true),
+            (60_000, 0, 3_000, false),
+        ] {
+            let tick_us = settle_tick(&mut schedule, inputs_per_s, delay_ms);
+            assert!(tick_us.abs_diff(expected_us) < 10, "tick_us={tick_us}");
+            assert_eq!(!schedule.get_deferral().is_zero(), is_sparse);
         }
     }
 
