@@ -4,8 +4,8 @@
 //! link, so the votes share a packet with everything else and wait for no further tick.
 //!
 //! With a moderate load and many peers, a tick has so few inputs that its wake-ups and its commit cost
-//! more than they do. Such a *sparse* tick grows while the measured quorum latency has room, and
-//! writes at its start, so that the thread wakes once.
+//! more than they do. Such a *sparse* tick grows while the measured quorum latency has room
+//! (`journal/data-path.md`).
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -22,16 +22,17 @@ const MIN_SPARSE_INPUTS_PER_S: f64 = 1_000.0;
 
 /// A sparse tick grows until it has this many inputs, and at most to this multiple of `batch_interval_us`.
 const SPARSE_INPUT_COUNT: f64 = 48.0;
-const MAX_SPARSE_FACTOR: u32 = 4;
+const MAX_SPARSE_FACTOR: u32 = 5;
 
 /// Sparse ticks shrink while the mean quorum of the node's writes takes longer.
 const TARGET_QUORUM_DURATION: Duration = Duration::from_millis(12);
 
-/// A quorum lasts about 2.5 ticks, so each sample corrects a quarter of the deviation from the target.
+/// A quorum lasts 1.5 ticks and an fsync, so each sample corrects 15% of the deviation from the target.
 const CORRECTION_GAIN: f64 = 0.1;
 
-/// Messages that no confirmation awaits may wait this many sparse ticks for another one on their link.
-const DEFERRAL_TICK_COUNT: u32 = 5;
+/// While ticks are at least twice their least length, a message that no confirmation awaits may wait
+/// this long for another one on its link.
+const DEFERRAL: Duration = Duration::from_millis(20);
 
 /// The rate of inputs is measured over this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,8 +54,7 @@ pub struct TickSchedule {
     max_sparse_interval: Duration,
     /// The number and total duration of all quorums at the last sample.
     quorum_totals: (u64, Duration),
-    /// The length of the current tick if it is sparse.
-    sparse_tick: Option<Duration>,
+    is_lengthened: bool,
     /// Peer links in the last write.
     link_count: usize,
     ends_at: Duration,
@@ -86,7 +86,7 @@ impl TickSchedule {
 
     /// Returns how long a message may wait that no confirmation awaits.
     pub fn get_deferral(&self) -> Duration {
-        self.sparse_tick.unwrap_or_default() * DEFERRAL_TICK_COUNT
+        DEFERRAL * u32::from(self.is_lengthened)
     }
 
     /// Starts a tick if the last one is over, and returns whether it did.
@@ -95,13 +95,9 @@ impl TickSchedule {
             return false;
         }
         let interval = self.compute_interval(now);
-        let sparse_interval = self.sparse_interval.min(self.max_sparse_interval);
-        // A commit would outlast a shorter one, and its votes would wait for a third tick.
-        let is_sparse = sparse_interval > interval.max(self.min_interval * 2);
-        self.sparse_tick = is_sparse.then_some(sparse_interval);
-        self.ends_at = now + interval.max(sparse_interval);
-        let commit_share = if is_sparse { 0.0 } else { MAX_COMMIT_SHARE };
-        self.write_deadline = Some(now + (self.ends_at - now).mul_f64(commit_share));
+        self.is_lengthened = interval >= self.min_interval * 2;
+        self.ends_at = now + interval;
+        self.write_deadline = Some(now + interval.mul_f64(MAX_COMMIT_SHARE));
         true
     }
 
@@ -139,6 +135,7 @@ impl TickSchedule {
         (Duration::from_secs(self.link_count as u64) / self.peer_writes_per_s.get())
             .min(MAX_WRITE_INTERVAL)
             .max(self.load_interval)
+            .max(self.sparse_interval.min(self.max_sparse_interval))
     }
 
     fn from_limits(min_interval: Duration, peer_writes_per_s: NonZeroU32) -> Self {
@@ -151,7 +148,7 @@ impl TickSchedule {
             sparse_interval: Duration::ZERO,
             max_sparse_interval: min_interval * MAX_SPARSE_FACTOR,
             quorum_totals: (0, Duration::ZERO),
-            sparse_tick: None,
+            is_lengthened: false,
             link_count: 0,
             ends_at: Duration::ZERO,
             write_deadline: None,
@@ -173,8 +170,8 @@ mod tests {
         let mut schedule = create_schedule(1);
         let mut now = Duration::ZERO;
         for (inputs_per_s, link_count, expected_us) in [
-            (5_000, 2, 1_000),
-            (20_000, 2, 2_000),
+            (500, 2, 1_000),
+            (25_000, 2, 2_500),
             (500_000, 2, 3_000),
             (500_000, 29, 3_625),
             (500_000, 1_000, 10_000),
@@ -187,7 +184,7 @@ mod tests {
         }
     }
 
-    /// Runs 5 s in which a quorum takes `delay_ms` and 2.5 ticks. Returns the last tick in µs.
+    /// Runs 5 s in which a quorum takes `delay_ms` and 1.5 ticks. Returns the last tick in µs.
     fn settle_tick(schedule: &mut TickSchedule, inputs_per_s: usize, delay_ms: u64) -> u128 {
         let (mut quorums, mut tick) = (DurationHistogram::default(), Duration::ZERO);
         (quorums.counts[0], quorums.sum) = schedule.quorum_totals;
@@ -197,7 +194,7 @@ mod tests {
             assert!(schedule.try_start_tick(now));
             schedule.record_write(2);
             tick = schedule.get_deadline() - now;
-            quorums.record_duration(Duration::from_millis(delay_ms) + tick * 5 / 2);
+            quorums.record_duration(Duration::from_millis(delay_ms) + tick * 3 / 2);
             schedule.record_quorums(&quorums);
         }
         tick.as_micros()
@@ -206,17 +203,17 @@ mod tests {
     #[test]
     fn sparse_tick_grows_only_under_load_and_while_the_quorum_has_room() {
         let mut schedule = create_schedule(1);
-        for (inputs_per_s, delay_ms, expected_us, is_sparse) in [
+        for (inputs_per_s, delay_ms, expected_us, has_deferral) in [
             (300, 0, 1_000, false),
-            (4_000, 0, 4_000, true),
-            (4_000, 5, 2_800, true),
+            (4_000, 0, 5_000, true),
+            (4_000, 6, 4_000, true),
             (4_000, 40, 1_000, false),
-            (4_000, 0, 4_000, true),
-            (60_000, 0, 3_000, false),
+            (4_000, 0, 5_000, true),
+            (60_000, 0, 3_000, true),
         ] {
             let tick_us = settle_tick(&mut schedule, inputs_per_s, delay_ms);
             assert!(tick_us.abs_diff(expected_us) < 10, "tick_us={tick_us}");
-            assert_eq!(!schedule.get_deferral().is_zero(), is_sparse);
+            assert_eq!(!schedule.get_deferral().is_zero(), has_deferral);
         }
     }
 

@@ -74,7 +74,7 @@ pub struct NodeConfig {
     /// It has no effect since 0.4.0, where one thread serves all links. Earlier files have it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
-    /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to three
+    /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to five
     /// times as long. It trades latency on each hop for CPU.
     #[serde(default = "get_default_batch_interval_us")]
     pub batch_interval_us: u16,
