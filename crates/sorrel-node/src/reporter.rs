@@ -13,7 +13,11 @@ use super::timings::{LatencyWindow, SharedTimings};
 use sorrel_relay::map::NodeState;
 use sorrel_relay::{ChannelCache, DurationHistogram, Node, NodeStatus};
 
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A status visits each shard of the node, so it is published once per check and this many shards.
+const SHARDS_PER_CHECK: usize = 256;
+const MAX_SKIPPED_CHECK_COUNT: usize = 9;
 
 /// What other threads see of the node.
 #[derive(Debug)]
@@ -33,7 +37,8 @@ pub struct Reporter {
     has_logged_removal: bool,
     report: watch::Sender<Report>,
     /// `None` once the node is stopping.
-    next_status_at: Option<Duration>,
+    next_check_at: Option<Duration>,
+    checks_until_status: usize,
 }
 
 impl Reporter {
@@ -54,7 +59,8 @@ impl Reporter {
             start_warning: StartWarning::default(),
             has_logged_removal: false,
             report,
-            next_status_at: Some(Duration::ZERO),
+            next_check_at: Some(Duration::ZERO),
+            checks_until_status: 0,
         };
         (reporter, receiver)
     }
@@ -64,7 +70,7 @@ impl Reporter {
     }
 
     pub fn record_stop(&mut self) {
-        self.next_status_at = None;
+        self.next_check_at = None;
         self.report.send_replace(Report::new(None));
     }
 
@@ -74,13 +80,19 @@ impl Reporter {
         node: &Node<S>,
         now: Duration,
     ) -> Option<DurationHistogram> {
-        if self.next_status_at.is_none_or(|next_at| now < next_at) {
+        if self.next_check_at.is_none_or(|next_at| now < next_at) {
             return None;
         }
-        self.next_status_at = Some(now + STATUS_INTERVAL);
+        self.next_check_at = Some(now + CHECK_INTERVAL);
         let (requested, durable) = node.get_commit_positions();
         self.disk_monitor.record_positions(now, requested, durable);
+        if let Some(count) = self.checks_until_status.checked_sub(1) {
+            self.checks_until_status = count;
+            return None;
+        }
         let status = self.build_status(node, now);
+        self.checks_until_status =
+            (status.shard_count.saturating_sub(1) / SHARDS_PER_CHECK).min(MAX_SKIPPED_CHECK_COUNT);
         if let Some(previous) = &self.report.borrow().status {
             log_changes(previous, &status);
         }

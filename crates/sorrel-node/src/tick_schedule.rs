@@ -72,7 +72,7 @@ impl TickSchedule {
         self.input_count += input_count;
     }
 
-    /// Call it about every 100 ms, with the totals since the start.
+    /// Call it every 0.1 to 1 s, with the totals since the start.
     pub fn record_quorums(&mut self, quorums: &DurationHistogram) {
         let (count, sum) = (quorums.counts.iter().sum(), quorums.sum);
         let (previous_count, previous_sum) =
