@@ -76,7 +76,12 @@ fn start_client_config(
 }
 
 fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    Arc::new(CryptoProvider {
+        // On CPUs with VAES and without AVX-512, its AES-GCM is 1.8 times as fast (`journal/data-path.md`).
+        #[cfg(feature = "server")]
+        cipher_suites: rustls::crypto::ring::DEFAULT_CIPHER_SUITES.to_vec(),
+        ..aws_lc_rs::default_provider()
+    })
 }
 
 fn build_root_store<'a, 'der: 'a>(

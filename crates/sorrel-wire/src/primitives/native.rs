@@ -1,19 +1,21 @@
-//! The primitives of AWS-LC.
+//! The primitives of AWS-LC, and the AES-GCM of ring. On CPUs with VAES and without AVX-512, that is
+//! 1.8 times as fast as AWS-LC's (`journal/data-path.md`).
 
-use aws_lc_rs::aead::{
-    AES_256_GCM, AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey,
-};
+use std::sync::LazyLock;
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey};
 use aws_lc_rs::agreement::{self, X25519};
 use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, EncryptionContext, UnboundCipherKey,
 };
 use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{self, ED25519, Ed25519KeyPair, KeyPair};
+use ring::aead as gcm;
 use zeroize::Zeroizing;
 
 use crate::aead::{Nonce, TAG_BYTES};
 
-pub(crate) struct Aes256Gcm(LessSafeKey);
+pub(crate) struct Aes256Gcm(gcm::LessSafeKey);
 
 /// An AES-256-GCM-SIV key. A repeated nonce reveals only whether two inputs are equal.
 pub struct Aes256GcmSiv(LessSafeKey);
@@ -25,15 +27,15 @@ pub struct X25519Key(agreement::PrivateKey);
 
 impl Aes256Gcm {
     pub fn new(key: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
-        Self(LessSafeKey::new(key))
+        let key = gcm::UnboundKey::new(&gcm::AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
+        Self(gcm::LessSafeKey::new(key))
     }
 
     pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
         let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
-        let nonce = LibraryNonce::assume_unique_for_key(nonce);
+        let nonce = gcm::Nonce::assume_unique_for_key(nonce);
         let tag = (self.0)
-            .seal_in_place_separate_tag(nonce, Aad::from(associated_data), plaintext)
+            .seal_in_place_separate_tag(nonce, gcm::Aad::from(associated_data), plaintext)
             .expect("plaintext is below the AES-GCM length limit");
         tag_output.copy_from_slice(tag.as_ref());
     }
@@ -45,14 +47,9 @@ impl Aes256Gcm {
         plaintext: &[u8],
         output: &mut [u8],
     ) {
-        let (ciphertext, tag) = output.split_at_mut(plaintext.len());
-        let (nonce, associated_data) = (
-            LibraryNonce::assume_unique_for_key(nonce),
-            Aad::from(associated_data),
-        );
-        (self.0)
-            .seal_out_of_place_scatter(nonce, associated_data, plaintext, ciphertext, &[], tag)
-            .expect("output is TAG_BYTES longer than plaintext");
+        let ciphertext_bytes = output.len() - TAG_BYTES;
+        output[..ciphertext_bytes].copy_from_slice(plaintext);
+        self.seal(nonce, associated_data, output);
     }
 
     pub fn open<'buffer>(
@@ -61,11 +58,20 @@ impl Aes256Gcm {
         associated_data: &[u8],
         buffer: &'buffer mut [u8],
     ) -> Option<&'buffer mut [u8]> {
-        let nonce = LibraryNonce::assume_unique_for_key(nonce);
+        let nonce = gcm::Nonce::assume_unique_for_key(nonce);
         (self
             .0
-            .open_in_place(nonce, Aad::from(associated_data), buffer))
+            .open_in_place(nonce, gcm::Aad::from(associated_data), buffer))
         .ok()
+    }
+}
+
+/// ring does not erase its keys.
+impl Drop for Aes256Gcm {
+    fn drop(&mut self) {
+        static ZERO_KEY: LazyLock<Aes256Gcm> = LazyLock::new(|| Aes256Gcm::new(&[0; 32]));
+        self.0 = ZERO_KEY.0.clone();
+        std::hint::black_box(&self.0);
     }
 }
 
