@@ -21,8 +21,11 @@ use crate::message::{SpaceLevel, SyncQuery};
 /// How often a node repeats a proposal whose effect is not in its map yet.
 pub const PROPOSAL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Concurrent copies, and separately concurrent joins. As many of each may be importing.
+/// Concurrent copies, and separately concurrent joins, that compare their shards.
 const MAX_PULL_COUNT: usize = 4;
+
+/// The same for those that import. Between regions, one TCP connection carries about 50 MB/s.
+const MAX_IMPORT_COUNT: usize = 8;
 
 /// While a replica joins, its shard tolerates one failure less. So the bulk copy repeats, up to
 /// [`MAX_COPY_ROUNDS`] times, until a round fetches no more than this.
@@ -51,8 +54,8 @@ struct Transfer {
     /// `Copy` or `Join`.
     purpose: Purpose,
     epoch: Epoch,
-    /// The start of its open pull.
-    pulling_since: Option<Duration>,
+    /// The start and the source of its open pull.
+    open_pull: Option<(Duration, NodeId)>,
     /// When it last fetched cells, completed a pull, or waited for other work of this node.
     progressed_at: Option<Duration>,
     /// Its import has not ended yet.
@@ -79,8 +82,8 @@ impl Transfers {
     /// Returns the time since each transfer last made progress, if it has made any.
     pub fn list_idle_times(&self, now: Duration) -> BTreeMap<ShardId, Duration> {
         let idle_times = self.transfers.iter().filter_map(|(shard, transfer)| {
-            let idle_time = match transfer.pulling_since {
-                Some(since) if now >= since + ACTIVE_PULL_AGE => Duration::ZERO,
+            let idle_time = match transfer.open_pull {
+                Some((since, _)) if now >= since + ACTIVE_PULL_AGE => Duration::ZERO,
                 _ => now - transfer.progressed_at?,
             };
             Some((*shard, idle_time))
@@ -113,7 +116,7 @@ impl Transfers {
             let transfer = transfer.unwrap_or(Transfer {
                 purpose,
                 epoch: entry.epoch,
-                pulling_since: None,
+                open_pull: None,
                 progressed_at: None,
                 is_importing: context.is_importing(shard),
                 next_attempt_at: context.now,
@@ -135,7 +138,7 @@ impl Transfers {
         else {
             return;
         };
-        transfer.pulling_since = None;
+        transfer.open_pull = None;
         if outcome.result == PullResult::Complete || outcome.fetched_count > 0 {
             transfer.progressed_at = Some(context.now);
         }
@@ -200,8 +203,16 @@ impl Transfers {
                 .filter(|(_, transfer)| {
                     transfer.purpose == purpose && transfer.is_importing == is_import
                 })
-                .partition(|(_, transfer)| transfer.pulling_since.is_some());
-            let mut pull_count = pulling.len();
+                .partition(|(_, transfer)| transfer.open_pull.is_some());
+            let open_pulls = pulling
+                .iter()
+                .filter_map(|(_, transfer)| transfer.open_pull);
+            let mut busy_ids = Vec::from_iter(open_pulls.map(|(_, source_id)| source_id));
+            let max_count = if is_import {
+                MAX_IMPORT_COUNT
+            } else {
+                MAX_PULL_COUNT
+            };
             for (shard, transfer) in idle {
                 if context.now < transfer.next_attempt_at
                     || context.corrupt_cells.isolated_shards.contains(shard)
@@ -215,14 +226,14 @@ impl Transfers {
                     transfer.next_attempt_at = context.now + PROPOSAL_INTERVAL;
                 } else if transfer.end_position.is_none() {
                     let query =
-                        (pull_count < MAX_PULL_COUNT).then(|| build_first_query(context, *shard));
+                        (busy_ids.len() < max_count).then(|| build_first_query(context, *shard));
                     let Some(query) = query.flatten() else {
                         transfer.progressed_at = Some(context.now);
                         continue;
                     };
-                    if let Some(source_id) = transfer.select_source(context, *shard) {
-                        pull_count += 1;
-                        transfer.pulling_since = Some(context.now);
+                    if let Some(source_id) = transfer.select_source(context, *shard, &busy_ids) {
+                        busy_ids.push(source_id);
+                        transfer.open_pull = Some((context.now, source_id));
                         pulls.start_pull(context, purpose, source_id, *shard, query);
                     }
                 }
@@ -310,7 +321,13 @@ impl Transfer {
         })
     }
 
-    fn select_source(&self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
+    /// An import prefers the sources that occur least often in `busy_ids`.
+    fn select_source(
+        &self,
+        context: &mut Context,
+        shard: ShardId,
+        busy_ids: &[NodeId],
+    ) -> Option<NodeId> {
         let entry = context.map.get_shard(shard);
         let sources = entry
             .list_sources()
@@ -321,6 +338,11 @@ impl Transfer {
         }
         let is_allowed = |id| self.purpose == Purpose::Copy || context.can_join_from(shard, id);
         candidates.retain(|id| context.peers.is_live(*id) && is_allowed(*id));
+        if self.is_importing {
+            let count_pulls = |id: &NodeId| busy_ids.iter().filter(|other| *other == id).count();
+            let min_count = candidates.iter().map(count_pulls).min();
+            candidates.retain(|id| Some(count_pulls(id)) == min_count);
+        }
         // After a pull from the replaced replica, the join can end beside any half of the voters.
         (entry
             .find_move(MovePhase::Joining)

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use sorrel_relay::message::{PeerMessage, SyncQuery};
 use sorrel_relay::{Input, RateOverrides};
+use sorrel_wire::codec;
 
 use crate::cluster::*;
 
@@ -54,4 +56,26 @@ fn running_import_follows_a_change_of_its_rate() {
     cluster.send_input(2, Input::Rates(RateOverrides::default()));
 
     assert!(wait_for_cells(&mut cluster, CELL_COUNT) < 2 * SECOND);
+}
+
+#[test]
+fn concurrent_imports_use_all_sources_equally() {
+    let mut cluster = Cluster::start(&build_config(3, 3, 16), |_| {});
+    cluster.store_in_mailboxes(0, 0..200);
+    cluster.kill_node(2);
+    cluster.drop_filter = |message| matches!(message, PeerMessage::SyncResponse(_));
+    cluster.recorded = Some(Vec::new());
+
+    cluster.start_empty_node(2);
+    cluster.run_for(2 * SECOND);
+
+    let mut request_counts = [0; 2];
+    for (_, target, bytes) in cluster.recorded.take().unwrap() {
+        if let Ok(PeerMessage::SyncRequest(request)) = codec::decode(&bytes)
+            && matches!(request.query, SyncQuery::Page(_))
+        {
+            request_counts[target as usize] += 1;
+        }
+    }
+    assert_eq!(request_counts, [4, 4]);
 }
