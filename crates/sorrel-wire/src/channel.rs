@@ -7,9 +7,6 @@
 use std::fmt;
 
 use bytes::Bytes;
-use hpke::aead::ExportOnlyAead;
-use hpke::kdf::HkdfSha256;
-use hpke::{Deserializable, OpModeS, Serializable};
 use rand::{CryptoRng, RngExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,9 +15,9 @@ use zeroize::Zeroizing;
 use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use crate::codec::{self, DecodeError};
 use crate::mailbox::{Push, WriteRequest};
-use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
+use crate::relay_key::{RelayPrivateKey, RelayPublicKey};
 use crate::shared::SharedWriteRequest;
-use crate::{CELL_BYTES, hpke_receiver};
+use crate::{CELL_BYTES, hpke_export};
 
 const HPKE_INFO: &[u8] = b"sorrel1 channel";
 
@@ -116,18 +113,15 @@ impl Channel {
         relay_key: &RelayPublicKey,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, ChannelError> {
-        let public_key = Deserializable::from_bytes(&relay_key.bytes)?;
-        let (encapsulated_key, context) = hpke::setup_sender_with_rng::<
-            ExportOnlyAead,
-            HkdfSha256,
-            Kem,
-        >(&OpModeS::Base, &public_key, HPKE_INFO, rng)?;
+        let mut seed = Zeroizing::new([0; 32]);
+        rng.fill_bytes(seed.as_mut());
+        let (encapsulated_key, secret) =
+            hpke_export::encapsulate_secret(&seed, &relay_key.bytes, HPKE_INFO)
+                .ok_or(ChannelError::InvalidKey)?;
         let header = ChannelHeader {
             key_epoch: relay_key.key_epoch,
-            encapsulated_key: encapsulated_key.to_bytes().into(),
+            encapsulated_key,
         };
-        let mut secret = Zeroizing::new([0; 32]);
-        context.export(&[], secret.as_mut())?;
         let key = AeadKey::new(&secret);
         Ok(Self { header, key })
     }
@@ -178,7 +172,7 @@ impl ChannelSecret {
         header: ChannelHeader,
         relay_key: &RelayPrivateKey,
     ) -> Result<Self, ChannelError> {
-        let secret = hpke_receiver::export_secret(
+        let secret = hpke_export::export_secret(
             &relay_key.private_key,
             &relay_key.get_public_key().bytes,
             &header.encapsulated_key,
@@ -280,12 +274,6 @@ fn open_payload<T: DeserializeOwned>(
     }
     buffer.truncate(plaintext_bytes);
     Ok(codec::share_input(&buffer.into(), codec::decode)?)
-}
-
-impl From<hpke::HpkeError> for ChannelError {
-    fn from(_: hpke::HpkeError) -> Self {
-        Self::InvalidKey
-    }
 }
 
 impl fmt::Debug for ChannelHeader {

@@ -455,13 +455,18 @@ impl<T, E: Encoding<T>> Cached<T, E> {
         if !std::mem::take(&mut self.was_borrowed_mutably) {
             return Ok(());
         }
-        // Link keys must not outlive their erasure in freed memory.
-        let encoded = Zeroizing::new(E::encode(&self.value));
-        let hash = hash_value(&encoded);
+        self.write_if_changed(database, key.into())
+    }
+
+    /// Most values are not modified in a commit, so [`Self::save`] must stay small enough to inline.
+    #[inline(never)]
+    fn write_if_changed(&mut self, database: &mut Database, key: Key) -> StorageResult {
+        let encoded = ErasedBuffer(E::encode(&self.value));
+        let hash = hash_value(&encoded.0);
         if self.stored_hash.replace(hash) == Some(hash) {
             return Ok(());
         }
-        database.put_bytes(key.into(), Bytes::from_owner(encoded))
+        database.put_bytes(key, Bytes::from_owner(encoded))
     }
 }
 
@@ -517,6 +522,22 @@ impl<T, E> DerefMut for Cached<T, E> {
     fn deref_mut(&mut self) -> &mut T {
         self.was_borrowed_mutably = true;
         &mut self.value
+    }
+}
+
+/// Link keys must not outlive their erasure in freed memory. `Zeroizing` writes one byte at a time, twice.
+struct ErasedBuffer(Vec<u8>);
+
+impl AsRef<[u8]> for ErasedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for ErasedBuffer {
+    fn drop(&mut self) {
+        self.0.fill(0);
+        std::hint::black_box(&mut self.0[..]);
     }
 }
 

@@ -1,5 +1,6 @@
 //! A device's keys, all derived from one seed, and the public public identity that the roster lists.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -23,20 +24,23 @@ const LINK_CODE_CHECKSUM_BYTES: usize = 4;
 
 /// Identifies a device: a hash of its public identity, shown as 32 hexadecimal digits.
 #[derive(
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    minicbor::Encode,
-    minicbor::Decode,
+    Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, minicbor::Encode, minicbor::Decode,
 )]
 #[cbor(transparent)]
 pub struct DeviceId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+/// The order of the bytes. The derived one calls `memcmp` in every lookup of a peer.
+impl Ord for DeviceId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for DeviceId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// What a new device shows, so that a member can add it to a group.
 ///

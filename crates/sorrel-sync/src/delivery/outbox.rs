@@ -57,6 +57,8 @@ pub(crate) struct Outbox {
     last_own_id: Option<BlobId>,
     /// The last [`Self::send_copies`] has stopped at a blob that is too large for this process.
     has_deferred: bool,
+    /// The last [`Self::send_copies`] has found nothing to upload.
+    was_idle: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

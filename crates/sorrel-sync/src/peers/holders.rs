@@ -8,6 +8,7 @@ mod handover;
 mod handover_calls;
 mod holdings;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -34,7 +35,11 @@ static NO_REPORTED_SEQS: ReportedSeqs = ReportedSeqs::new();
 /// The other members, as of one moment in a transaction.
 pub(crate) struct Holders<'a> {
     roster: &'a Roster,
-    members: BTreeMap<DeviceId, Member<'a>>,
+    own_id: DeviceId,
+    peers: &'a PeerTable,
+    changes: &'a Changes,
+    /// Computed when they are needed, which most commits do not.
+    members: OnceCell<BTreeMap<DeviceId, Member<'a>>>,
 }
 
 struct Member<'a> {
@@ -58,8 +63,23 @@ impl<'a> Holders<'a> {
         own_id: DeviceId,
         roster: &'a Roster,
         peers: &'a PeerTable,
-        changes: &Changes,
+        changes: &'a Changes,
     ) -> Self {
+        Self {
+            roster,
+            own_id,
+            peers,
+            changes,
+            members: OnceCell::new(),
+        }
+    }
+
+    fn get_members(&self) -> &BTreeMap<DeviceId, Member<'a>> {
+        self.members.get_or_init(|| self.compute_members())
+    }
+
+    fn compute_members(&self) -> BTreeMap<DeviceId, Member<'a>> {
+        let (own_id, roster, peers, changes) = (self.own_id, self.roster, self.peers, self.changes);
         let mut copy_epochs = BTreeMap::<DeviceId, u64>::new();
         for (_, listing) in roster.iterate_listings() {
             if listing.member.previous_id.is_some() {
@@ -88,15 +108,12 @@ impl<'a> Holders<'a> {
             };
             (id, member)
         });
-        Self {
-            roster,
-            members: members.collect(),
-        }
+        members.collect()
     }
 
     /// Iterates over the members whose storage this device may rely on.
     pub fn iterate_holder_ids(&self) -> impl Iterator<Item = DeviceId> + Clone {
-        let members = self.members.iter();
+        let members = self.get_members().iter();
         members
             .filter(|(_, member)| !member.is_replaced && !member.is_removal_pending)
             .map(|(&id, _)| id)
@@ -104,45 +121,55 @@ impl<'a> Holders<'a> {
 
     /// Iterates over the holders that know of the member `owner_id`, and so keep what it lacks.
     pub fn iterate_keeper_ids(&self, owner_id: DeviceId) -> impl Iterator<Item = DeviceId> + Clone {
-        let first_epoch = Some(self.members[&owner_id].first_epoch);
-        self.iterate_holder_ids()
-            .filter(move |&id| id != owner_id && self.members[&id].reported_epoch >= first_epoch)
+        let first_epoch = Some(self.get_members()[&owner_id].first_epoch);
+        self.iterate_holder_ids().filter(move |&id| {
+            id != owner_id && self.get_members()[&id].reported_epoch >= first_epoch
+        })
     }
 
     /// Iterates over the members whose last full status 0.2.0 has read or written, or precedes
     /// acknowledgments of their initial sync.
     pub fn iterate_unrecorded_ids(&self, history: &History) -> impl Iterator<Item = DeviceId> {
-        let members = self.members.iter().filter(|&(&member_id, member)| {
-            // A backup may never report what its original has acknowledged.
-            let has_later_acknowledgment = member.initial_seqs.is_some()
-                && member
-                    .holdings
-                    .is_none_or(|holdings| !holdings.awaits_original)
-                && history.iterate_branches().any(|(id, branch)| {
-                    let acknowledged_seq = branch.get_watermarks(member_id).acknowledged;
-                    self.get_max_received_seq(id.author, member_id) < acknowledged_seq
-                });
-            member.reported_epoch.is_some()
-                && (has_later_acknowledgment || member.holdings.is_none())
-        });
+        let may_be_unrecorded = |id| match self.peers.get_holdings(id) {
+            Some(_) => self.peers.get_initial_seqs(id).is_some(),
+            None => self.peers.get_inventory_epoch(id).is_some(),
+        };
+        let members =
+            (self.peers.iterate_peer_ids().any(may_be_unrecorded)).then(|| self.get_members());
+        let members = members
+            .into_iter()
+            .flatten()
+            .filter(|&(&member_id, member)| {
+                // A backup may never report what its original has acknowledged.
+                let has_later_acknowledgment = member.initial_seqs.is_some()
+                    && member
+                        .holdings
+                        .is_none_or(|holdings| !holdings.awaits_original)
+                    && history.iterate_branches().any(|(id, branch)| {
+                        let acknowledged_seq = branch.get_watermarks(member_id).acknowledged;
+                        self.get_max_received_seq(id.author, member_id) < acknowledged_seq
+                    });
+                member.reported_epoch.is_some()
+                    && (has_later_acknowledgment || member.holdings.is_none())
+            });
         members.map(|(&id, _)| id)
     }
 
     /// Returns whether a copy of the member `device_id` may have replaced its storage.
     pub fn is_replaced(&self, device_id: DeviceId) -> bool {
-        self.members[&device_id].is_replaced
+        self.get_members()[&device_id].is_replaced
     }
 
     /// Returns whether the member `device_id` has said that it is about to be wiped.
     pub fn is_handing_over(&self, device_id: DeviceId) -> bool {
-        let holdings = self.members[&device_id].holdings;
+        let holdings = self.get_members()[&device_id].holdings;
         holdings.is_some_and(|holdings| holdings.is_handing_over)
     }
 
     /// Like [`Self::is_handing_over`], and also true if the last full status of `device_id` has no
     /// holdings. Release 0.2.0 answered a handover's poll without storing its flag.
     fn may_be_handing_over(&self, device_id: DeviceId) -> bool {
-        let member = &self.members[&device_id];
+        let member = &self.get_members()[&device_id];
         self.is_handing_over(device_id)
             || member.holdings.is_none() && member.reported_epoch.is_some()
     }
@@ -186,7 +213,7 @@ impl<'a> Holders<'a> {
     /// received those blobs.
     pub fn find_prunable_seq(&self, history: &History, id: BranchId) -> u64 {
         let stored = get_stored_range(history, id);
-        let member_ids = self.members.keys();
+        let member_ids = self.get_members().keys();
         let seqs = member_ids.map(|&member_id| {
             find_run_end(
                 &self.list_surely_received(history, id, member_id),
@@ -240,7 +267,7 @@ impl<'a> Holders<'a> {
                 }
                 subtract(&mut safe, unconfirmed);
             }
-            for &member_id in self.members.keys() {
+            for &member_id in self.get_members().keys() {
                 let mut lacked = safe.clone();
                 subtract(
                     &mut lacked,
@@ -271,13 +298,13 @@ impl<'a> Holders<'a> {
         for (id, branch) in history.iterate_branches() {
             let mut possessed = self.list_possibly_held(history, id, target_id);
             // It may have fetched blobs since its last report.
-            if self.members[&target_id].reported_epoch.is_some() {
+            if self.get_members()[&target_id].reported_epoch.is_some() {
                 let pruned_seq = history.get_pruned_seq(id.author, target_id);
                 possessed.extend(build_seqs(pruned_seq..branch.head.seq));
             }
             let pruned = &possessed & &build_seqs(branch.base.seq..branch.pruned_seq);
             let mut exclusive = Seqs::new();
-            for &member_id in self.members.keys().filter(|&&id| id != target_id) {
+            for &member_id in self.get_members().keys().filter(|&&id| id != target_id) {
                 let mut lacked = pruned.clone();
                 subtract(&mut lacked, self.list_received(history, id, member_id));
                 if !lacked.is_empty() {
@@ -349,7 +376,7 @@ impl<'a> Holders<'a> {
     /// Returns whether `device_id` has named a run of blobs of `stream` with the number `seq`. A gap separates
     /// the local branches, so its watermark on one says nothing about a missing record below another.
     fn may_hold_number(&self, stream: &Stream, seq: u64, device_id: DeviceId) -> bool {
-        let holdings = self.members[&device_id].holdings;
+        let holdings = self.get_members()[&device_id].holdings;
         let reported = holdings.map_or(&[][..], |holdings| holdings.get_branches(stream.author));
         let mut watermarks = stream
             .branches
@@ -362,13 +389,13 @@ impl<'a> Holders<'a> {
 
     /// Returns whether `device_id` was a member before this device joined, and has sent it no full status.
     pub fn is_silent_since_join(&self, device_id: DeviceId) -> bool {
-        let member = &self.members[&device_id];
+        let member = &self.get_members()[&device_id];
         member.reported_epoch.is_none() && member.initial_seqs.is_none()
     }
 
     /// Returns the record of `author` above which an acknowledgment of `device_id` may hide a skip.
     fn get_max_received_seq(&self, author: DeviceId, device_id: DeviceId) -> u64 {
-        let seqs = self.members[&device_id]
+        let seqs = self.get_members()[&device_id]
             .initial_seqs
             .filter(|_| author != device_id);
         seqs.map_or(u64::MAX, |seqs| seqs.get(&author).copied().unwrap_or(0))
@@ -376,7 +403,7 @@ impl<'a> Holders<'a> {
 
     /// Lists the blobs that the member `device_id` holds or has pruned, as far as its losses are known.
     pub fn list_received(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
-        let holdings = self.members[&device_id].holdings;
+        let holdings = self.get_members()[&device_id].holdings;
         let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(id.author));
         let seqs =
             self.list_acknowledged(history, (id, device_id), lost_seq, |branch| branch.lost_seq);
@@ -390,7 +417,7 @@ impl<'a> Holders<'a> {
         id: BranchId,
         device_id: DeviceId,
     ) -> Seqs {
-        match self.members[&device_id].has_reported_losses {
+        match self.get_members()[&device_id].has_reported_losses {
             true => self.list_received(history, id, device_id),
             false => Seqs::new(),
         }
@@ -413,7 +440,7 @@ impl<'a> Holders<'a> {
     ) -> Seqs {
         let acknowledged_seq = history.get_watermarks(id, device_id).acknowledged;
         let mut seqs = build_seqs(after_seq..acknowledged_seq);
-        let holdings = self.members[&device_id].holdings;
+        let holdings = self.get_members()[&device_id].holdings;
         let branches = holdings.map_or(&[][..], |holdings| holdings.get_branches(id.author));
         // A local loss can separate the head from the member's heads, and then an echo acknowledges
         // it. Its branch is unknown, so the highest start of all candidates applies.

@@ -183,6 +183,11 @@ impl Outbox {
             let first_index = context.rng.random_range(0..peer_ids.len());
             peer_ids.rotate_left(first_index);
         }
+        // The first pass without work ends the leases, so only later ones are skipped.
+        let is_idle = self.has_no_copies(inputs.history);
+        if std::mem::replace(&mut self.was_idle, is_idle) && is_idle {
+            return Ok(());
+        }
         for &peer_id in &peer_ids {
             self.queue_copies(peer_id, &inputs, &mut records, context)?;
         }
@@ -213,6 +218,22 @@ impl Outbox {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether no recipient lacks a copy, and no state of an earlier upload is left.
+    fn has_no_copies(&self, history: &History) -> bool {
+        let is_uploaded = |stream: &OwnStream| {
+            let head_seq = stream.get_head_seq(history);
+            stream.cursors.iter().all(|(&peer_id, cursor)| {
+                cursor.confirmed_seq >= head_seq
+                    || stream.get_uploaded_seq(peer_id, history) == head_seq
+            })
+        };
+        self.stored.streams.iter().all(is_uploaded)
+            && self.stored.refusals.is_empty()
+            && self.stored.partial_uploads.is_empty()
+            && (self.uploads.values())
+                .all(|peer| peer.upload.is_empty() && !peer.upload.is_unloaded)
     }
 
     /// The backoff after a refusal reaches an hour, and only an attempt shows that a full relay or an

@@ -1,8 +1,8 @@
-//! The receiving side of HPKE (RFC 9180): base mode, DHKEM(X25519, HKDF-SHA256), export only.
+//! HPKE (RFC 9180): base mode, DHKEM(X25519, HKDF-SHA256), export only.
 //!
-//! A relay node runs it for every new channel. The `hpke` crate, which the sending side uses, has
-//! a slower X25519 and recomputes the receiver's public key on each call. Tests hold this module to
-//! the RFC's vector for the suite, and to that crate.
+//! A device and a relay node run it for every new channel. The `hpke` crate has a slower X25519, and
+//! recomputes the receiver's public key on each call. Tests hold this module to the RFC's vector for the
+//! suite, and to that crate.
 
 use zeroize::Zeroizing;
 
@@ -28,8 +28,33 @@ pub(crate) fn export_secret(
     info: &[u8],
 ) -> Option<Block> {
     let shared_point = private_key.agree(encapsulated_key)?;
+    Some(derive_export(
+        &shared_point,
+        [*encapsulated_key, *public_key],
+        info,
+    ))
+}
+
+/// The sending side of [`export_secret`], for the random `seed` of `Encap`. Returns the encapsulated key too.
+pub(crate) fn encapsulate_secret(
+    seed: &[u8; 32],
+    public_key: &[u8; 32],
+    info: &[u8],
+) -> Option<([u8; 32], Block)> {
+    let seed_key = extract(KEM_SUITE_ID, &[], b"dkp_prk", seed);
+    let private_key = X25519Key::new(&expand(KEM_SUITE_ID, &seed_key, b"sk", &[]));
+    let (encapsulated_key, shared_point) = (
+        private_key.compute_public_key(),
+        private_key.agree(public_key)?,
+    );
+    Some((
+        encapsulated_key,
+        derive_export(&shared_point, [encapsulated_key, *public_key], info),
+    ))
+}
+
+fn derive_export(shared_point: &Block, kem_context: [[u8; 32]; 2], info: &[u8]) -> Block {
     let kem_key = extract(KEM_SUITE_ID, &[], b"eae_prk", shared_point.as_slice());
-    let kem_context = [*encapsulated_key, *public_key];
     let shared_secret = expand(
         KEM_SUITE_ID,
         &kem_key,
@@ -42,7 +67,7 @@ pub(crate) fn export_secret(
     let context = [&[MODE_BASE], psk_id_hash.as_slice(), info_hash.as_slice()].concat();
     let secret = extract(SUITE_ID, shared_secret.as_slice(), b"secret", &[]);
     let exporter_secret = expand(SUITE_ID, &secret, b"exp", &context);
-    Some(expand(SUITE_ID, &exporter_secret, b"sec", &[]))
+    expand(SUITE_ID, &exporter_secret, b"sec", &[])
 }
 
 /// `LabeledExtract`.
@@ -128,6 +153,21 @@ mod tests {
         }
     }
 
+    #[test]
+    fn library_opens_what_the_sender_encapsulates() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for _ in 0..100 {
+            let (receiver_seed, seed, info): ([u8; 32], [u8; 32], [u8; 9]) = rng.random();
+            let public_key = Kem::derive_keypair(&receiver_seed).1.to_bytes().into();
+            let (key, secret) = encapsulate_secret(&seed, &public_key, &info).unwrap();
+            assert_eq!(key[..], Kem::derive_keypair(&seed).1.to_bytes()[..]);
+            assert_eq!(
+                export_with_library(&receiver_seed, &key, &info),
+                Some(secret)
+            );
+        }
+    }
+
     /// Section 7.1.4 requires an error if the Diffie-Hellman result is zero.
     #[test]
     fn rejects_every_low_order_point() {
@@ -144,6 +184,7 @@ mod tests {
                 let mut key = decode_hex(text);
                 key[31] |= high_bit;
                 assert_eq!(export_from_seed(&[1; 32], &key, b""), None, "key={text}");
+                assert_eq!(encapsulate_secret(&[1; 32], &key, b""), None, "key={text}");
             }
         }
     }
