@@ -1,5 +1,6 @@
 """Damaged index pages and directories of runs."""
 
+import contextlib
 import os
 import signal
 import threading
@@ -12,6 +13,22 @@ from harness.faults import flip_bit
 from harness.processes import MIB, require, require_condition, wait_until
 
 INDEX_OFFSET = 100
+
+
+def read_index_byte(path):
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        return os.pread(file.fileno(), 1, INDEX_OFFSET)
+
+
+def damage_large_runs(directory):
+    """Returns each damaged byte. The largest run may be the output of an interrupted merge."""
+    damaged_bytes = {}
+    for path in directory.glob("*.run"):
+        with contextlib.suppress(FileNotFoundError):
+            if os.path.getsize(path) > MIB:
+                flip_bit(path, INDEX_OFFSET)
+                damaged_bytes[path] = read_index_byte(path) or b"deleted"
+    return damaged_bytes
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -48,19 +65,22 @@ def test_damaged_index_page_heals_beside_a_dead_node_during_sends(
         )
         if is_restarted:
             cluster.stop_processes("node-1")
-        # The largest may be the output of an interrupted merge, which the start deletes.
-        for path in cluster.get_data_directory("node-1").glob("*.run"):
-            if os.path.getsize(path) > MIB:
-                flip_bit(path, INDEX_OFFSET)
+        damaged_bytes = damage_large_runs(cluster.get_data_directory("node-1"))
         if is_restarted:
             cluster.start_processes("node-1")
-        require_condition(
-            lambda: (
-                cluster.get_metric("node-1", "storage_faults_total")
-                or "new incarnation" in (root / "node-1.log").read_text()
-            ),
-            "node-1 did not find the damage",
-        )
+
+        def has_found_damage():
+            # A flush or a merge that is in progress may overwrite or replace a damaged page unread.
+            is_on_disk = any(read_index_byte(path) == byte for path, byte in damaged_bytes.items())
+            log = (root / "node-1.log").read_text()
+            if cluster.get_metric("node-1", "storage_faults_total") or "new incarnation" in log:
+                return True
+            if not is_on_disk:
+                print("no damaged page is on the disk; damaging the current runs")
+                damaged_bytes.update(damage_large_runs(cluster.get_data_directory("node-1")))
+            return False
+
+        require_condition(has_found_damage, "node-1 did not find the damage")
         time.sleep(5)
     finally:
         is_finished.set()
