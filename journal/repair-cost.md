@@ -41,3 +41,22 @@ The periodic scans of pending writes and majority reads are bounded only by thos
 
 One page of 1.5 MiB per round trip gave 30 MB/s across regions. Larger pages would lengthen rounds, so a request may now name its predecessor instead of a key,
 and up to 16 pages of 512 KiB are in flight. Rates and the pause live in the operator's record, not in the cluster map: that needs no new map format, and no leader.
+The first version chose each import's source at random, and often used one link of two: 45 MB/s, against 120 with both. Plain TCP carried 55 and 34 MB/s on those links.
+
+## Results
+
+On an idle machine with 32 cores, both builds without LTO, one run per row. The new build is 6250536d with the store's segmented tables and the longer ticks, so no row is one change's own gain.
+Three nodes are behind proxies with a round trip of about 5 ms. Latencies are p99 confirm in ms, per phase.
+
+| Scenario | a9c595e3 | New | Goal |
+|---|---|---|---|
+| Large mailboxes, four phases of 25 s | 101, 75, 118, 114 | 63, 62, 65, 65 | The last within 1.15 times the best: met |
+| Many mailboxes, five of 15 s | 10,092, 7,406, 1,163, 3,211, 1,548 | 142, 203, 203, 101, 160 | **Missed** (1.58). The median fell from 280 and more to 29. The cause of the rest is unknown: the nodes' two CPUs were about half idle, and the generators' lag was not recorded. |
+| A kill: before, down, three after | 84, 90, 105, 117, 129 | 58, 77, 63, 56, 58, and again 64, 82, 71, 66, 62 | 1.5 times: met |
+| A pause: the same | 85, 110, 69, 91, 93 | 58, 96, 60, 56, 64 | **Missed** (1.64). An earlier phase without a fault had 150. |
+| Eight missed hours in 320 mailboxes, less an empty restart | 11.3 s | 0.4 s | Ten times: met |
+| The same in 40 larger ones | 5.3 s | 0.1 s | Met |
+| Longest round of `stalls` | not run | 6.0 ms | 10 ms: met. Without the store's change it was 257. |
+| Rebuild of 1.2 GB with its start, round trips of 30 to 80 ms | 46 MB/s | 61 MB/s, before the sources were balanced | 80% of 89: not shown. The window takes about 10 s to open. |
+| The same within a region | not run | 193 MB/s, in 6 s | Not compared with a disk |
+| Cores at 700 sends/s, 2,048 shards against 64 | not run; earlier about 1.05 against 0.38 | 0.49 against 0.35 | **Missed** (1.4), before the status became less frequent |
