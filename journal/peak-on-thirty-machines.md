@@ -21,3 +21,5 @@ and a third of them are lost with the zone, so 30 machines of 3 cores. Gateways 
 
 My sizing was wrong twice. The virtual network takes 0.8 cores on each machine, and a simulated device costs 2,000 µs per send there, not 1,300. The generators were up to
 0.7 s late, so these latencies are mostly theirs. The hosts also stole a third of four nodes' time, and up to 62% in single windows. The nodes' own quorum time had a median of about 40 ms.
+
+The question stands. By those costs, 60% busy needs 30 nodes of 4 cores, and 30 load machines of 8.
