@@ -73,6 +73,27 @@ describe("Chromium", { concurrency: 4 }, () => {
     assert.deepEqual([kind, seq, isRepeat], ["interrupted", 2, true]);
   });
 
+  test("reports a full quota, and loses nothing once it is raised", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { browser, openTab } = await startBrowser(context, directory);
+    const tab = await openTab();
+    const tools = await browser.newCDPSession(tab.page);
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: 4 << 20 });
+    const webId = await joinGroup(tab, phone, manifest.web_url);
+    const kind = await tab.run(({ client }) => client.send(new Uint8Array(6 << 20)).catch(({ kind }) => kind));
+    assert.equal(kind, "storageFull");
+    const texts = generateTexts("x".repeat(100_000), 60);
+    await phone.sendBlobs(texts);
+    await waitUntil(context, () => tab.run(({ client }) => client.getProgress().storageError?.kind === "storageFull"));
+
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN });
+    assert.deepEqual(await readTexts(tab, 60), texts);
+    await tab.run(({ client }) => client.close());
+    assert.equal(await openDevice(tab), webId);
+    assert.deepEqual(await readTexts(tab, 60), texts);
+    assert.deepEqual(await sendTexts(tab, ["first"]), [{ seq: 1, isRepeat: false }]);
+  });
+
   test("reports lost storage, and can be linked again", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const { browser, openTab } = await startBrowser(context, directory);

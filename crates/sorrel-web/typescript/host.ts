@@ -1,5 +1,6 @@
 /** What the WebAssembly module needs from its worker. It finds this as the global `sorrelHost`. */
 
+import { BufferedFile } from "./buffered_file.js";
 import type { StartMode } from "./messages.js";
 
 export const FILE_NAMES = ["device.db", "device.db-journal", "device.db-wal"];
@@ -38,9 +39,10 @@ export interface Platform {
 }
 
 export function installHost(platform: Platform, storage: DeviceStorage): void {
+  const files = new Map(FILE_NAMES.map((name) => [name, new BufferedFile(storage.files.get(name) as DeviceFile)]));
   const sorrelHost = {
     getFile(name: string): DeviceFile {
-      const file = storage.files.get(name);
+      const file = files.get(name);
       if (!file) throw new Error(`fileName=${name} is not one of the device's files`);
       return file;
     },
