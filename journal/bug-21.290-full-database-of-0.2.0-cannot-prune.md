@@ -1,6 +1,6 @@
 # 21.290 A database of 0.2.0 at its size limit can neither sync nor prune
 
-Open.
+Fixed.
 
 **Found by** a model that reviewed the changed tests.
 
@@ -9,6 +9,7 @@ With 64 KiB more, the device pruned all 41 blobs. A database of 0.3.0 pruned at 
 
 **Cause.** [Pruning needs a status](stated-holdings.md) that 0.2.0 has not stored, and the sync that would store one needs space.
 
-**Attempt.** None was built. As in 20.333, the device would have to apply statuses while it refuses other growth.
+**Fix.** A database whose schema is not migrated yet may exceed the limit by 256 KiB, and the migration runs only if it leaves that much below the limit. Reading only statuses (20.333) was not
+enough, since the statuses and the new release's state are what does not fit. A permanent allowance for small transactions was rejected: small sends would use it up.
 
-**Test.** `test_database_of_0_2_0_at_its_size_limit_can_be_pruned_after_a_sync`, an expected failure.
+**Test.** `test_database_of_0_2_0_at_its_size_limit_can_be_pruned_after_a_sync`.

@@ -208,7 +208,6 @@ def test_upgraded_database_at_its_size_limit_can_be_pruned(root, has_trigger, th
     assert asyncio.run(prune_blobs()) >= 40
 
 
-@pytest.mark.known_issue("21.290")
 def test_database_of_0_2_0_at_its_size_limit_can_be_pruned_after_a_sync(
     root: Path, has_trigger: bool, previous_release: Path, timeout_s: int
 ) -> None:

@@ -134,8 +134,7 @@ impl SqliteStorage {
         }
         storage.detect_copy()?;
         if !storage.is_migrated() {
-            // A full disk and a directory that another process has locked stay readable.
-            let _ = storage.migrate_schema();
+            storage.migrate_within_limit(options.max_database_bytes)?;
         }
         // Overwrites values that a killed process had erased. Durability does not depend on it.
         let _ = storage.run_checkpoint("PASSIVE");

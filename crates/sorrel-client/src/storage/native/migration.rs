@@ -26,6 +26,10 @@ const STEP_KEY_COUNT: u32 = 16_384;
 /// The migration adds up to about one in this many bytes of a database.
 const GROWTH_RATIO: u64 = 4;
 
+/// Until its migration, a database may exceed its size limit by this much. The first sync of a new release
+/// stores more state, without which a full database could never be pruned.
+const UPGRADE_ALLOWANCE_BYTES: u64 = 256 << 10;
+
 /// A process that holds the lock for longer may be suspended, and `open` works beside that.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -34,9 +38,24 @@ impl SqliteStorage {
         self.schema_version == SCHEMA_VERSION
     }
 
+    /// Migrates only if that leaves [`UPGRADE_ALLOWANCE_BYTES`] below `max_database_bytes`.
+    pub(super) fn migrate_within_limit(
+        &mut self,
+        max_database_bytes: Option<u64>,
+    ) -> Result<(), StorageError> {
+        self.limit_size(
+            max_database_bytes.map(|bytes| bytes.saturating_sub(UPGRADE_ALLOWANCE_BYTES)),
+        )?;
+        // A full disk and a directory that another process has locked stay readable.
+        let allowance_bytes = self
+            .migrate_schema()
+            .map_or(UPGRADE_ALLOWANCE_BYTES, |()| 0);
+        self.limit_size(max_database_bytes.map(|bytes| bytes.saturating_add(allowance_bytes)))
+    }
+
     /// Gives the old entries their checksums and copies their keys, in short transactions. After a failure
     /// the database works as before, and the next call continues.
-    pub(super) fn migrate_schema(&mut self) -> Result<(), StorageError> {
+    fn migrate_schema(&mut self) -> Result<(), StorageError> {
         // A migration that stopped at the margin would have taken the last space for new blobs.
         let database_bytes = self.query_database_bytes()?;
         self.require_space(
