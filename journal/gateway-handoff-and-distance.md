@@ -11,6 +11,8 @@ devices waited there: p99 confirm was 1 s during a rolling restart.
 | Tell the device to connect elsewhere first | Saves that handshake, but needs a new frame and two connections per device. |
 | Raise the idle admission rate | A storm would start at that rate, which is what it limits. |
 
+With three gateways and 700 sends/s, p99 confirm was 20, 21 and 22 ms in three rolling restarts on a quiet machine.
+
 A relay with one gateway loses by it: its first devices wait for up to 10 s. `timeouts.handoff = "0s"` restores the old behavior.
 
 ## Distance
@@ -24,3 +26,6 @@ adds what the network can explain. A queue does not raise a minimum, so overload
 
 The same measure selects near coordinators, without a zone in any configuration. The margin of 10 ms leaves the zones of one region equal, where a preference gains under a
 millisecond. The near nodes must be at least the aperture's width, so no coordinator sees a larger share of a gateway's writes than in a large cluster.
+That is an argument: `sorrel-sim audit-timing` was not run across regions.
+
+With nine nodes and 150 ms between zones, 988 of about 1,000 devices were connected in each of three runs. The median confirm was 158 ms, one round trip, and p99 was 173 to 203 ms.
