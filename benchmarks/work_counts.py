@@ -12,7 +12,7 @@ from loopback_cluster import Cluster
 CALL_COUNTERS = struct.Struct("qq")
 
 # Valgrind has no AVX-512, so the instructions of ciphers, hashes and copies are not the real ones.
-BULK_FUNCTION = re.compile(r".*(aes|gcm|ghash|blake3|25519|memcpy|memmove|memset)")
+BULK_FUNCTION = re.compile(r".*(aes|gcm|ghash|blake3|25519|memcpy|memmove|memset|\bring[:_])")
 ALLOCATOR_FUNCTION = re.compile(r"_?mi_|.*alloc(_zeroed)?\n")
 ALLOCATOR_CALL = re.compile(
     r"\ncfn=(?:mi_\w*alloc\w*|\S*__rust_(?:re)?alloc\w*|malloc|calloc|\S*OPENSSL_[mz]alloc)\ncalls=(\d+)"

@@ -4,7 +4,7 @@
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 : "${SHARDS:=64}" "${WRITERS_PER_SHARD:=1}" "${BATCH_INTERVAL_MS:=20}" "${VARIANT:=warm}"
-: "${GATEWAY_CPUS:=20-23}" "${NODE_THREADS:=1}" "${NODE_BATCH_INTERVAL_US:=1333}"
+: "${GATEWAY_CPUS:=20-23}" "${NODE_BATCH_INTERVAL_US:=1333}"
 : "${SORREL:=$script_directory/../../target/release/sorrel}"
 
 # Usage: read_manifest PYTHON_EXPRESSION
@@ -17,8 +17,8 @@ start_process() {
     local command
     mapfile -t command < <(read_manifest "manifest['$2'][$3]['command']")
     if [[ $2 == nodes ]]; then
-        sed -i -e "1i worker_threads = $NODE_THREADS\nbatch_interval_us = $NODE_BATCH_INTERVAL_US" \
-            -e '/^\(worker_threads\|batch_interval_us\) /d' "${command[3]}"
+        sed -i -e "1i batch_interval_us = $NODE_BATCH_INTERVAL_US" \
+            -e '/^batch_interval_us /d' "${command[3]}"
     fi
     SERVER_CPUS=$1 start_server "$2$3" "${command[@]}"
 }
