@@ -40,4 +40,4 @@ The review found no break of confidentiality, of integrity, or of the unlinkabil
 - Gateway and node see where runs begin and end, and so where large blobs do in a backlog. The gateway knows that requests have equal content.
 - A member can recompute `body`. With a gateway's recording it identifies the sender's address exactly, which took timing before.
 - The tag does not cover the mailbox ID. A node can copy a cell to the same device's mailbox of another epoch, where it authenticates and decrypts to garbage.
-  That should fail the record's check and lead to repair, like a dropped cell. Adding the mailbox ID to the associated data rejects the cell at once, at no cost.
+  That should fail the record's check and lead to repair, like a dropped cell. Adding the mailbox ID to the associated data rejects the cell at once, at no cost, and the format now does.
