@@ -24,6 +24,20 @@ wait for one that is closely behind. They wait only while they have open request
 
 In the simulator, with requests delayed by up to 500 ms, 4 MB to 12 takes 7.15 MB. Beside a stalled or a refusing mailbox the others take 5.6 s, against 5.75 s without.
 
+On real processes, with a cluster's first upload included, five runs of `benchmarks/uplink` took 7.16 MB each to 12 devices, and 18.05 to 18.49 MB to 50.
+
+## Storage audit
+
+Each store had 1,200 devices and about 1,000 blobs, 80% of them above 9 KB, and was not aged. The figures are means of six seeds, whose standard deviation is 4 to 6 points.
+
+| Build | Mailboxes paired from disks | With credentials |
+|---|---|---|
+| 0.3.0 | 0% | 24% |
+| Shared writes (8ca8d36a) | 0% | 27% |
+| With the later changes to the store's flushes and 256 shards (ad0e6f24) | 0% | 30% |
+
+The first step is within the error. The total is probably not: it rose with all six seeds. Every successful attack uses cell counts, which shared writes do not change; the cause is not isolated.
+
 ## Transfers use ordinary cells
 
 The first version (4424414d) used runs for repair too, so that it would look like an original. Each message then needs its own request: a redeposit of 1,000 blobs of 9 KB took 1,697 requests
