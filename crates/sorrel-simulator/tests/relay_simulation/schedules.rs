@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use sorrel_simulator::device::map_in_parallel;
-use sorrel_simulator::relay::{ScheduleOptions, Statistics, run_schedule};
+use sorrel_simulator::relay::{FaultKind, ScheduleOptions, Statistics, run_schedule};
 
 use crate::start_rule::ROLLBACK_KINDS;
 
@@ -20,8 +20,22 @@ fn random_schedules_keep_every_promise() {
     let runs = map_in_parallel(0..32, NonZeroUsize::new(4).unwrap(), run_seed);
     let total = runs.into_iter().reduce(std::ops::Add::add).unwrap();
 
+    // Any change of a node redraws the schedules, so these seeds may omit a rare kind.
     for (kind, count) in total.fault_counts {
-        assert!(count > 0, "no seed injects {kind:?}");
+        let injects_kind = |seed| {
+            let options = ScheduleOptions {
+                seed,
+                fault_kinds: vec![kind, FaultKind::Kill],
+                ..ScheduleOptions::default()
+            };
+            let statistics = run_schedule(&options)
+                .unwrap_or_else(|violation| panic!("{kind:?} seed={seed}: {violation}"));
+            (statistics.fault_counts.into_iter()).any(|(other, count)| other == kind && count > 0)
+        };
+        assert!(
+            count > 0 || (0..32).any(injects_kind),
+            "no seed injects {kind:?}"
+        );
     }
     assert!(
         total.confirmed_cells > 10_000 && total.audited_answers > 100,
