@@ -10,12 +10,12 @@ Counts are per confirmed send, from `benchmarks/count-work` without link-time op
 | Build | Instructions | Allocations | Copied KB | System calls |
 |---|---|---|---|---|
 | 0.3.0 | 89,000 | 37 | 198 | 7.4 |
-| Shared writes and packing, on tasks (the parent of 4a8a338e) | 67,600 | 29.4 | 143 | 6.1 |
+| Shared writes, on tasks (the parent of 4a8a338e) | 67,600 | 29.4 | 143 | 6.1 |
 | One event loop, own WebSocket frames, reused output buffers, slices of messages (99d5dee4) | 61,100 | 13.6 | 136 | 7.1 |
-| One refill of a token bucket per round, with the wire crate's changes of that hour | 53,900 | 12.4 | 122 | 7.1 |
+| One refill of a token bucket per round, with other changes to the wire format and the devices | 53,900 | 12.4 | 122 | 7.1 |
 
-The third row confirmed a tenth fewer sends in its window than the second, with equally many writes, so its counts are a tenth too high. The loop was not counted apart from the slices:
-that run was disturbed. The system calls rose because the loop keeps its 2 ms under Valgrind, where the tasks fell behind and formed larger batches.
+The third row confirmed a tenth fewer sends in its window than the second, with equally many writes, so its counts may be a tenth too high. The loop was not counted apart from the slices:
+that run was disturbed. The system calls rose, probably because the tasks fell behind under Valgrind and formed larger batches: the loop made 978 rounds where they made 652.
 
 CPU time in µs per send, of three clusters that ran side by side at 2,000 sends/s on a busy machine. It is one run, and only its ratios count.
 
