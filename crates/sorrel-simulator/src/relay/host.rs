@@ -171,6 +171,8 @@ impl Host {
 
     pub fn handle_wake(&mut self, world: &mut World) {
         self.wake_event = None;
+        // A process that was declared lost must rejoin, however late it learns of that.
+        self.has_started_as_voter &= self.find_incarnation(world) != Some(Incarnation::LOST);
         // Any other node may have restarted before its first vote, which it cannot tell from a wipe.
         let is_intact_founder =
             self.damage == Damage::None && is_voter(&world.initial_map, self.node_id);
