@@ -1,5 +1,6 @@
 //! The API that an app uses.
 
+mod archives;
 mod blob_selector;
 mod deleting;
 mod membership;
@@ -22,6 +23,7 @@ use sorrel_sync::{
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+pub use self::archives::{Archive, SegmentReader, generate_recovery_key};
 pub use self::blob_selector::BlobSelector;
 pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;

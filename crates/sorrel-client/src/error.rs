@@ -83,6 +83,15 @@ pub enum ClientError {
         seq: u64,
     },
 
+    /// A segment of an archive cannot be read, is damaged, or has another key.
+    #[error("cannot restore the segment name={name:?}: {cause}")]
+    UnreadableSegment {
+        /// Its name in the [`Archive`](crate::Archive).
+        name: String,
+        /// A description of the failure.
+        cause: String,
+    },
+
     /// The notifier has not accepted a push endpoint. An earlier one stays in use.
     #[error(transparent)]
     PushRejected(PushRejection),
@@ -133,6 +142,7 @@ impl ClientError {
             | Self::UnknownBlob { .. }
             | Self::PushRejected(_)
             | Self::RelayKeyMismatch
+            | Self::UnreadableSegment { .. }
             | Self::Closed => false,
         }
     }

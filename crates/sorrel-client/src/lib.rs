@@ -32,16 +32,19 @@ pub use sorrel_net::device::ConnectError;
 #[cfg(not(target_family = "wasm"))]
 pub use sorrel_net::device::{Proxy, ProxyUrlError};
 pub use sorrel_sync::{
-    BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
-    DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, LossCause, MAX_BLOB_BYTES,
-    MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState, RecordId, RejectedChange, Rejection,
-    RequestedChange, SendOptions, SendReceipt, Status, StorageError, UnpackError, WaitCause,
-    unpack_blob,
+    ArchiveCursor, ArchiveError, ArchiveKey, BlobId, BlobState, ChangeId, Counters, Cursor,
+    DEFAULT_RELEASE_AFTER, DeviceConfig, DeviceError, DeviceId, Event, InboxContent, InboxEntry,
+    LinkCode, LossCause, MAX_BLOB_BYTES, MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState,
+    RecordId, RecoveryKey, RejectedChange, Rejection, RequestedChange, Segment, SendOptions,
+    SendReceipt, Status, StorageError, UnpackError, WaitCause, unpack_blob,
 };
 pub use sorrel_wire::mailbox::RefusalReason;
 pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};
 
-pub use client::{BlobSelector, Client, ClientOptions, PendingSend, SyncOutcome};
+pub use client::{
+    Archive, BlobSelector, Client, ClientOptions, PendingSend, SegmentReader, SyncOutcome,
+    generate_recovery_key,
+};
 pub use driver::{ConnectionError, ConnectionState, CreditError, CreditSource, Driver};
 pub use error::{ClientError, ErrorKind};
 pub use events::{ClientEvent, EventStream, EventStreamError};

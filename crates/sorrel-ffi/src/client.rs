@@ -9,6 +9,7 @@ use sorrel_client::{
     RelayUrl, SendOptions, SendReceipt,
 };
 
+use crate::archive::{ArchiveSegment, ArchiveSource, parse_key};
 use crate::credits::CreditSource;
 use crate::error::{ErrorKind, SorrelError};
 use crate::options::{ClientOptions, DeviceConfig, convert_options, find_credit_source};
@@ -49,6 +50,43 @@ impl Client {
         let options = convert_options(options)?;
         let client = sorrel_client::Client::create(directory, &relay_url, config.into(), options);
         Ok(Self(run_call(client).await?, credit_source))
+    }
+
+    /// Creates a device and a new group in `directory`, with the blobs of an archive in its inbox. It checks
+    /// every segment before it creates anything.
+    #[uniffi::constructor(default(options = None))]
+    pub async fn create_from_archive(
+        directory: String,
+        relay_url: RelayUrl,
+        config: DeviceConfig,
+        source: ArchiveSource,
+        options: Option<ClientOptions>,
+    ) -> Result<Self, SorrelError> {
+        let credit_source = find_credit_source(options.as_ref());
+        let (options, archive) = (convert_options(options)?, source.list_segments()?);
+        let client = sorrel_client::Client::create_from_archive(
+            directory,
+            &relay_url,
+            config.into(),
+            options,
+            archive,
+        );
+        Ok(Self(run_call(client).await?, credit_source))
+    }
+
+    /// Returns the next segment of the archive, or none if `after` covers everything. Store the segment, then
+    /// its cursor, and call again. Export before you prune.
+    #[uniffi::method(default(after = None))]
+    pub async fn export_archive(
+        &self,
+        archive_key: String,
+        after: Option<Bytes>,
+    ) -> Result<Option<ArchiveSegment>, SorrelError> {
+        let (key, after) = (
+            parse_key(&archive_key)?,
+            after.map(|bytes| sorrel_client::ArchiveCursor(bytes.into())),
+        );
+        Ok((run_call(self.0.export_archive(&key, after.as_ref())).await?).map(Into::into))
     }
 
     /// Creates a device in `directory` that waits until a member adds its link code.

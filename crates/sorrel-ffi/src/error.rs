@@ -58,6 +58,8 @@ pub enum ErrorKind {
     Overflowed,
     /// The client was shut down.
     Closed,
+    /// A key, a segment or a cursor of an archive is wrong, damaged or missing.
+    InvalidArchive,
     /// Any other cause. `detail` describes it.
     Other,
     /// The call's `time_limit` passed. What it waited for can still happen.

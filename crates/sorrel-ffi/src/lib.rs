@@ -1,6 +1,7 @@
 //! UniFFI bindings of [`sorrel_client`] for Kotlin, Swift and Python. `docs/bindings.md` is their
 //! guide. This crate only converts types: all behavior is the Rust client's.
 
+mod archive;
 mod blob_data;
 mod callback_gate;
 mod client;

@@ -188,6 +188,8 @@ pub enum LossCause {
     CopiedDirectory,
     /// Release 0.1.0 has omitted blobs.
     Import,
+    /// The group was restored from an archive, whose newest segments may be missing.
+    Archive,
 }
 
 /// A member, and this device's blobs by their state for that member.

@@ -15,6 +15,9 @@ from urllib.parse import urlsplit
 
 import pytest
 from sorrel import (
+    ArchiveSource,
+    derive_archive_key,
+    generate_recovery_key,
     BlobState,
     Client,
     ClientOptions,
@@ -200,6 +203,26 @@ async def test_replaces_and_deletes_blobs(tmp_path):
     ]
     with pytest.raises(SorrelError.Permanent, match="no blob with id"):
         await client.delete_blobs(["01" * 56])
+    await client.shutdown()
+
+
+@run_async
+async def test_restores_an_archive(tmp_path):
+    config, recovery_key = DeviceConfig(name=""), generate_recovery_key()
+    client = await Client.create(str(tmp_path / "lost"), RELAY_URL, config, OFFLINE)
+    await client.send(b"note")
+    archive_key = derive_archive_key(recovery_key)
+    segment = await client.export_archive(archive_key)
+    assert await client.export_archive(archive_key, segment.cursor) is None
+    (tmp_path / segment.name).write_bytes(segment.data)
+    await client.shutdown()
+
+    source = ArchiveSource(directory=str(tmp_path), recovery_key=recovery_key)
+    directory = str(tmp_path / "new")
+    client = await Client.create_from_archive(directory, RELAY_URL, config, source, OFFLINE)
+
+    blob, report = [entry.content for entry in await client.read_inbox()]
+    assert (blob.data, report.cause) == (b"note", LossCause.ARCHIVE)
     await client.shutdown()
 
 

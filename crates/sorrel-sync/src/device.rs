@@ -2,6 +2,9 @@
 //!
 //! The submodules add the app's calls. `components` has the protocol.
 
+#[cfg(test)]
+mod archive_tests;
+mod archives;
 pub(crate) mod components;
 mod config;
 #[cfg(test)]
@@ -38,14 +41,15 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use sorrel_wire::MailboxId;
 
+pub use self::archives::ArchiveRestore;
 pub use self::config::{DeviceConfig, RuntimeConfig};
 pub use self::events::Event;
 use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
 pub use self::sending::{OwnBlob, SendOptions, SendReceipt, validate_send};
 use crate::base::counters::Counters;
-use crate::base::database::{Database, FORMAT_VERSION, Key, Table};
-use crate::base::error::{CloseReason, DeviceError};
+use crate::base::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
+use crate::base::error::{ArchiveError, CloseReason, DeviceError};
 use crate::base::identities::Profile;
 use crate::base::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
 use crate::base::storage::{Storage, StorageError, StorageResult};
@@ -479,6 +483,9 @@ fn load_components(
     let (database, version_key) = (&mut context.database, Key::new(Table::Version));
     database.begin()?;
     let stored_version = database.get(version_key)?;
+    if database.get(Singleton::UnfinishedRestore.into())? == Some(true) {
+        return Err(ArchiveError::UnfinishedRestore.into());
+    }
     match (stored_version, &creation) {
         (Some(MIN_READABLE_VERSION..=FORMAT_VERSION), None) => {}
         (Some(1), None) => {

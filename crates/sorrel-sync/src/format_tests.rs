@@ -110,6 +110,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         OwnHoldings,
         Evictions,
         Answers,
+        UnfinishedRestore,
         HasDeletions,
         DeletionQueue,
     ]
@@ -192,7 +193,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
-        Singleton::DuePublication => Fixtures::assert_samples::<bool>,
+        Singleton::DuePublication | Singleton::UnfinishedRestore => {
+            Fixtures::assert_samples::<bool>
+        }
         Singleton::InitialSyncs => Fixtures::assert_samples::<v3::peers::InitialSyncs>,
         Singleton::Evictions => assert_tagged_samples::<delivery::evictions::StoredEvictions>,
         Singleton::Answers => Fixtures::assert_samples::<ByDevice<delivery::transfers::Answer>>,

@@ -69,7 +69,13 @@ export type BlobState = "queued" | "sent" | "delivered";
 export type RefusalReason = "mailboxQuota" | "relayFull" | "addressLimit" | "noCredit";
 export type WaitCause = "history" | "relayDataLoss" | "upgrade" | "discardedFragments" | "fullGroup";
 export type LossCause =
-  "unrecorded" | "relayDataLoss" | "noMemberWithHeads" | "forkedSender" | "copiedDirectory" | "import";
+  | "unrecorded"
+  | "relayDataLoss"
+  | "noMemberWithHeads"
+  | "forkedSender"
+  | "copiedDirectory"
+  | "import"
+  | "archive";
 
 export interface SendReceipt extends BlobId {
   id: RecordId;
@@ -265,4 +271,5 @@ export type ErrorKind =
   | "forked"
   | "pushRejected"
   | "leavePending"
+  | "invalidArchive"
   | "other";

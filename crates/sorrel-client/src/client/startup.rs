@@ -16,7 +16,7 @@ use super::{Client, MAX_QUEUED_BYTES};
 use crate::platform::{read_wall_clock, spawn_worker};
 use crate::storage::ReadOnlyError;
 use crate::worker::{CALL_QUEUE_CAPACITY, Receivers, Worker, read_relay_url};
-use crate::{ClientError, CreditSource, OpenError, SqliteStorage, StorageOptions};
+use crate::{ClientError, CreditSource, SqliteStorage, StorageOptions};
 
 /// How to open a [`Client`].
 #[derive(Debug, Clone)]
@@ -116,7 +116,7 @@ impl Client {
         let open_with_lock = |should_lock: bool| {
             let directory = directory.as_ref().to_owned();
             let open_storage =
-                move |options: &StorageOptions| SqliteStorage::open(&directory, options);
+                move |options: &StorageOptions| Ok(SqliteStorage::open(&directory, options)?);
             let open_device = move |storage: SqliteStorage, runtime, now| {
                 if !should_lock {
                     storage.begin_read()?;
@@ -142,8 +142,10 @@ impl Client {
         }
     }
 
-    async fn start(
-        open_storage: impl FnOnce(&StorageOptions) -> Result<SqliteStorage, OpenError> + Send + 'static,
+    pub(super) async fn start(
+        open_storage: impl FnOnce(&StorageOptions) -> Result<SqliteStorage, ClientError>
+        + Send
+        + 'static,
         open_device: impl FnOnce(
             SqliteStorage,
             RuntimeConfig,
@@ -202,10 +204,10 @@ impl Client {
     }
 }
 
-fn build_storage_creator(
+pub(super) fn build_storage_creator(
     directory: &Path,
     relay_url: &RelayUrl,
-) -> impl FnOnce(&StorageOptions) -> Result<SqliteStorage, OpenError> + use<> {
+) -> impl FnOnce(&StorageOptions) -> Result<SqliteStorage, ClientError> + use<> {
     let (directory, relay_url) = (directory.to_owned(), relay_url.to_string());
-    move |options| SqliteStorage::create(&directory, &relay_url, options)
+    move |options| Ok(SqliteStorage::create(&directory, &relay_url, options)?)
 }

@@ -46,6 +46,8 @@ pub enum ErrorKind {
     Overflowed,
     /// The client was shut down.
     Closed,
+    /// A key, a segment or a cursor of an archive is wrong, damaged or missing.
+    InvalidArchive,
     /// Any other cause. The message describes it.
     Other,
     /// The call's `time_limit` passed. What it waited for can still happen.
@@ -85,6 +87,7 @@ impl ClientError {
             ClientError::Unauthorized => ErrorKind::Unauthorized,
             ClientError::UpgradeRequired { .. } => ErrorKind::UpgradeRequired,
             ClientError::Rejected(rejection) => classify_rejection(rejection),
+            ClientError::UnreadableSegment { .. } => ErrorKind::InvalidArchive,
             ClientError::Forked => ErrorKind::Forked,
             ClientError::PushRejected(_) => ErrorKind::PushRejected,
             ClientError::LowMemory => ErrorKind::LowMemory,
@@ -123,6 +126,7 @@ fn classify_open_error(error: &OpenError) -> ErrorKind {
 fn classify_device_error(error: &DeviceError) -> ErrorKind {
     match error {
         DeviceError::Storage(error) => classify_storage_error(error),
+        DeviceError::Archive(_) => ErrorKind::InvalidArchive,
         DeviceError::AlreadyInitialized => ErrorKind::DeviceExists,
         DeviceError::NotInitialized => ErrorKind::DeviceNotFound,
         DeviceError::UnsupportedVersion { .. } => ErrorKind::UnsupportedVersion,

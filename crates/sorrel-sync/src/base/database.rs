@@ -138,6 +138,7 @@ pub(crate) enum Singleton {
     OwnHoldings = 83,
     Evictions = 84,
     Answers = 85,
+    UnfinishedRestore = 86,
     // Only in versions 2 and 3.
     RequestedReleaseSeqs = 152,
     PrefixReleases = 131,

@@ -22,6 +22,10 @@ pub enum DeviceError {
     #[error(transparent)]
     Storage(#[from] StorageError),
 
+    /// An export or a restore has failed.
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+
     /// The storage already holds a device.
     #[error("the storage already holds a device")]
     AlreadyInitialized,
@@ -244,4 +248,50 @@ pub enum CloseReason {
     /// Cells that the connection delivered were not stored, so they must be delivered again.
     #[error("device storage failed")]
     StorageFailed,
+}
+
+/// Why an archive cannot be written or restored. Retrying with the same input does not help.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    /// The checksum of a key's text does not match.
+    #[error("the recovery key or archive key is incomplete or has a typing error")]
+    MalformedKey,
+
+    /// An archive key was given where the recovery key is needed.
+    #[error("this is an archive key, which only writes; a restore needs the recovery key")]
+    WriteOnlyKey,
+
+    /// A segment fails authentication.
+    #[error("the segment is damaged, or belongs to another recovery key")]
+    UnreadableSegment,
+
+    /// A segment begins with an unknown version.
+    #[error(
+        "segment version={version} is not supported, or the segment is damaged; expected version=1"
+    )]
+    SegmentVersion {
+        /// The segment's first byte.
+        version: u8,
+    },
+
+    /// A cursor fails authentication.
+    #[error("the archive's cursor is damaged, or belongs to another key")]
+    UnreadableCursor,
+
+    /// A later segment continues one that the archive lacks.
+    #[error("the archive lacks the segment name={name}")]
+    MissingSegment {
+        /// Its name at the export.
+        name: String,
+    },
+
+    /// The archive is empty.
+    #[error("the archive has no segment")]
+    NoSegment,
+
+    /// The storage has a part of an archive.
+    #[error(
+        "the restore of an archive into this directory was interrupted; delete the directory and restore again"
+    )]
+    UnfinishedRestore,
 }

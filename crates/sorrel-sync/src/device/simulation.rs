@@ -43,6 +43,16 @@ impl<S: Storage> Device<S> {
         self.context.hooks.plaintext_editor = Some(edit);
     }
 
+    /// Like [`Self::export_archive`], with segments that take no further record from `max_bytes` on.
+    pub fn export_small_segment(
+        &mut self,
+        key: &crate::archive::ArchiveKey,
+        after: Option<&crate::archive::ArchiveCursor>,
+        max_bytes: usize,
+    ) -> Result<Option<crate::archive::Segment>, DeviceError> {
+        self.export_archive_segment(key, after, max_bytes)
+    }
+
     /// Returns the traces since the last call. The first call starts tracing.
     pub fn take_cell_traces(&mut self) -> Vec<CellTrace> {
         self.context

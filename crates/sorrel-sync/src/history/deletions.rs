@@ -13,7 +13,7 @@ use sorrel_wire::signature::Signature;
 use super::content::StoredContent;
 use super::keys::INDEXED_HASH_BYTES;
 use super::{History, Origin, StoredRecord};
-use crate::base::database::{Database, Key, Table};
+use crate::base::database::{Database, Key, PagedScan, Table};
 use crate::base::identity::DeviceId;
 use crate::base::record::{
     Position, RecordHash, RecordHeader, RecordId, RecordKind, SIGNATURE_PREFIX_BYTES,
@@ -213,6 +213,26 @@ impl History {
         let [start, end] = [range.after_seq, last_seq].map(|seq| prefix.with_integer(seq + 1));
         let first = database.scan::<StoredDeletion>(start, end, 1)?.pop();
         Ok(first.map(|(_, deletion)| deletion.record))
+    }
+
+    /// Lists the deletions that have taken effect, and are not in their streams. It omits replacements, whose
+    /// new blobs may be missing.
+    pub fn list_unapplied_deletions(
+        &self,
+        database: &mut Database,
+    ) -> StorageResult<Vec<RecordId>> {
+        let (mut ids, mut scan) = (
+            Vec::new(),
+            PagedScan::with_prefix(Key::new(Table::Deletion)),
+        );
+        while let Some((_, StoredDeletion { record, .. })) = scan.read_next(database)? {
+            if StoredRecord::load(Table::Record, record.id, database)?.is_none()
+                && !DeletionList::load(record.id, database)?.is_replacement
+            {
+                ids.push(record.id);
+            }
+        }
+        Ok(ids)
     }
 
     /// Builds the stubs of the listed records that end a gap, also a deferred or lost one. All mailboxes are drained, so no copy with a

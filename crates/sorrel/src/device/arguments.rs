@@ -13,6 +13,7 @@ use sorrel_client::{
 use sorrel_net::duration::parse_duration;
 use zeroize::Zeroizing;
 
+use super::archive::{ExportArguments, KeyArguments, RestoreArguments};
 use super::credit_command::build_credit_source;
 #[cfg(unix)]
 use super::job_control::suspend_on_terminal_stop;
@@ -28,7 +29,7 @@ const MAX_KEY_FILE_BYTES: usize = 1024;
 #[derive(Debug, Subcommand)]
 pub enum DeviceCommand {
     /// Create a device and a new group, and print the device ID.
-    Create(CreateArguments),
+    Create(RestoreArguments),
     /// Create a device that waits to be added, and print its one-time link code.
     ///
     /// Give the code to `sorrel device add` on a device that is already in the group.
@@ -69,6 +70,14 @@ pub enum DeviceCommand {
     ///
     /// A later device gets the deleted blobs from another member, or else a loss report.
     Prune(PruneArguments),
+    /// Print a new recovery key. Write it down, and store it on no device.
+    GenerateRecoveryKey,
+    /// Print the archive key of a recovery key. It lets `export` write, and cannot read the archive.
+    DeriveArchiveKey(KeyArguments),
+    /// Write this device's new blobs to an encrypted archive, for example in a cloud drive.
+    ///
+    /// With the recovery key, `create --from-archive` restores them after all devices are lost.
+    Export(ExportArguments),
     /// Register, replace or remove the endpoint at which this device is woken.
     ///
     /// While it has no connection, the relay's notifier sends a content-free push there when something

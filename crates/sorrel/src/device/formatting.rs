@@ -190,6 +190,7 @@ fn get_cause_name(cause: LossCause) -> &'static str {
         LossCause::RelayDataLoss => "relay_data_loss",
         LossCause::NoMemberWithHeads => "no_member_with_heads",
         LossCause::ForkedSender => "forked_sender",
+        LossCause::Archive => "archive",
         LossCause::CopiedDirectory => "copied_directory",
         LossCause::Import => "import",
     }

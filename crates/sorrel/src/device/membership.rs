@@ -116,7 +116,7 @@ pub async fn warn_of_rejected_changes(client: &Client) {
 }
 
 /// Creates the device with `constructor`, and closes it.
-async fn initialize_device(
+pub(super) async fn initialize_device(
     arguments: CreateArguments,
     constructor: impl AsyncFnOnce(
         std::path::PathBuf,

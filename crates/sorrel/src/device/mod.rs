@@ -1,5 +1,6 @@
 //! `sorrel device`: one device in a directory, driven from the command line.
 
+mod archive;
 mod arguments;
 mod credit_command;
 mod formatting;
@@ -28,7 +29,10 @@ impl DeviceCommand {
             sorrel_net::process::build_thread_pool(builder.worker_threads(1).enable_all())?;
         runtime.block_on(async {
             match self {
-                Self::Create(arguments) => membership::create_device(arguments).await,
+                Self::Create(arguments) => archive::create_device(arguments).await,
+                Self::GenerateRecoveryKey => archive::print_recovery_key(),
+                Self::DeriveArchiveKey(arguments) => archive::print_archive_key(&arguments),
+                Self::Export(arguments) => archive::export_archive(arguments).await,
                 Self::Link(arguments) => membership::link_device(arguments).await,
                 Self::Add(arguments) => membership::add_device(arguments).await,
                 Self::Remove(arguments) => membership::remove_device(arguments).await,

@@ -1,6 +1,7 @@
 //! End-to-end tests of devices against real node and gateway processes, through the command line
 //! and through the Rust API.
 
+mod archives;
 mod blindness;
 mod budgets;
 mod busy_groups;

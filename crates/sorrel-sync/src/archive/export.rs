@@ -1,0 +1,179 @@
+//! Selects the records of the next segment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::bytes::ByteVec;
+use rand::RngExt;
+use sorrel_wire::codec;
+
+use super::segment::{CursorContent, SegmentContent, format_segment_name};
+use super::{ArchiveCursor, ArchiveKey, Segment};
+use crate::base::database::{Database, Table};
+use crate::base::error::DeviceError;
+use crate::base::identity::DeviceId;
+use crate::base::record::{RecordId, RecordKind};
+use crate::base::storage::StorageResult;
+use crate::history::{BranchId, History, StoredDeletion, StoredRecord};
+use crate::message::{Attachment, RecordCopy, ShareCopy};
+use crate::roster::Roster;
+use crate::transport::context::Context;
+
+/// Size at which a message takes no further record. A restore has one message's records in memory.
+const MAX_MESSAGE_BYTES: usize = 256 * 1024;
+
+/// A record's header and salt, about.
+const RECORD_OVERHEAD_BYTES: usize = 150;
+
+/// The messages of one segment.
+#[derive(Default)]
+struct Packer {
+    messages: Vec<ByteVec>,
+    records: Vec<StoredRecord>,
+    /// Of `records`.
+    message_bytes: usize,
+    total_bytes: usize,
+    deletion_ids: BTreeSet<RecordId>,
+}
+
+/// Returns the applied records after `after`, until they total `max_bytes`, or `None` if there are none.
+pub(crate) fn export_segment(
+    (key, after): (&ArchiveKey, Option<&ArchiveCursor>),
+    max_bytes: usize,
+    (history, roster): (&History, &Roster),
+    exporter_id: DeviceId,
+    context: &mut Context,
+) -> Result<Option<Segment>, DeviceError> {
+    let previous = after
+        .map(|cursor| cursor.open(key))
+        .transpose()?
+        // Another member may have pruned blobs that this device has.
+        .filter(|content| content.exporter_id == Some(exporter_id))
+        .unwrap_or_default();
+    let database = &mut context.database;
+    let mut heads = locate_heads(&previous.heads, database)?;
+    let (mut packer, mut has_advanced) = (Packer::default(), false);
+    for (id, branch) in history.iterate_branches() {
+        let stream = history.get_stream_of(id);
+        let after_seq = (heads.get(&id)).map_or(branch.base.seq, |head| head.position.seq);
+        let mut reader = stream.read_branch(id.index, after_seq, branch.head.seq);
+        while packer.total_bytes < max_bytes
+            && let Some(record) = reader.read_next(stream, database)?
+        {
+            heads.insert(id, record.id);
+            has_advanced = true;
+            let is_pruned = record.id.position.seq <= branch.pruned_seq;
+            match record.get_deletion_id() {
+                Some(deletion_id) => packer.attach_deletion(deletion_id, history, database)?,
+                None if record.header.get_kind() == RecordKind::Deletion && is_pruned => {
+                    packer.attach_deletion(record.id, history, database)?;
+                }
+                None if record.has_payload() => packer.push_record(record, history, database)?,
+                None => {}
+            }
+        }
+    }
+    // They may list blobs of earlier segments.
+    let mut deletion_ids = history.list_unapplied_deletions(database)?;
+    for id in Vec::from_iter(deletion_ids.extract_if(.., |id| !previous.deletion_ids.contains(id)))
+    {
+        if packer.total_bytes < max_bytes {
+            packer.attach_deletion(id, history, database)?;
+            deletion_ids.push(id);
+            has_advanced = true;
+        }
+    }
+    if !has_advanced {
+        return Ok(None);
+    }
+    packer.finish_message(history, database)?;
+    let (id, heads) = (context.rng.random(), Vec::from_iter(heads.into_values()));
+    let identities = (history.iterate_authors()).filter_map(|id| roster.get_public_identity(id));
+    let content = SegmentContent {
+        id,
+        previous_id: after.and_then(ArchiveCursor::get_segment_id),
+        public_identities: identities.cloned().collect(),
+        copied_ids: Vec::from_iter(
+            (history.iterate_authors()).filter(|&id| history.has_copy(id, roster)),
+        ),
+        predecessors: history.iterate_predecessors().collect(),
+        heads: heads.clone(),
+        messages: packer.messages,
+    };
+    let cursor = CursorContent {
+        heads,
+        deletion_ids,
+        exporter_id: Some(exporter_id),
+    };
+    Ok(Some(Segment {
+        name: format_segment_name(id),
+        data: content.seal(key, &mut context.rng)?,
+        cursor: ArchiveCursor::seal(id, &cursor, key, &mut context.rng),
+    }))
+}
+
+/// Returns the highest of `ids` on each branch. A cursor from before a restore may name records that this
+/// device lacks. Their branches are exported again.
+fn locate_heads(
+    ids: &[RecordId],
+    database: &mut Database,
+) -> StorageResult<BTreeMap<BranchId, RecordId>> {
+    let mut heads = BTreeMap::new();
+    for &id in ids {
+        if let Some(record) = StoredRecord::load(Table::Record, id, database)? {
+            let (author, index) = (id.author, record.branch_index);
+            let head = heads.entry(BranchId { author, index }).or_insert(id);
+            *head = id.max(*head);
+        }
+    }
+    Ok(heads)
+}
+
+impl Packer {
+    /// Adds the deletion `id` once, outside its stream.
+    fn attach_deletion(
+        &mut self,
+        id: RecordId,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult {
+        if self.deletion_ids.insert(id) {
+            let mut record = StoredDeletion::load_record(id, database)?;
+            record.attachment = Some(Attachment::Listing);
+            self.push_record(record, history, database)?;
+        }
+        Ok(())
+    }
+
+    fn push_record(
+        &mut self,
+        record: StoredRecord,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult {
+        let record_bytes = record.header.get_payload_bytes() + RECORD_OVERHEAD_BYTES;
+        self.records.push(record);
+        self.total_bytes += record_bytes;
+        self.message_bytes += record_bytes;
+        if self.message_bytes >= MAX_MESSAGE_BYTES {
+            self.finish_message(history, database)?;
+        }
+        Ok(())
+    }
+
+    fn finish_message(&mut self, history: &History, database: &mut Database) -> StorageResult {
+        let records = std::mem::take(&mut self.records);
+        let copies = records.iter().map(|record| RecordCopy {
+            header: record.header,
+            payload_salt: record.payload_salt.unwrap_or_default(),
+            share: record.attachment.map(ShareCopy::Attached),
+        });
+        let mut message = Vec::with_capacity(std::mem::take(&mut self.message_bytes));
+        codec::encode_into(&Vec::from_iter(copies), &mut message);
+        for record in &records {
+            message.extend_from_slice(&record.load_payload(database)?);
+        }
+        message.extend_from_slice(&history.encode_trailer(&records));
+        self.messages.push(message.into());
+        Ok(())
+    }
+}

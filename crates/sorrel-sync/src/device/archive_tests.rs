@@ -1,0 +1,115 @@
+//! The keys and the segments of an archive. The simulator checks what a restore yields.
+
+use sorrel_fixtures::Fixtures;
+
+use crate::test_support::{SharedStorage, TestRelay};
+use crate::*;
+
+fn create_recovery_key(seed: u64) -> RecoveryKey {
+    RecoveryKey::generate(&mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed))
+}
+
+fn export_note(key: &RecoveryKey) -> Segment {
+    let mut process = TestRelay::default().create_device(true);
+    process.device.send(None, "note".into()).unwrap();
+    let segment = process
+        .device
+        .export_archive(&key.derive_archive_key(), None);
+    segment.unwrap().unwrap()
+}
+
+fn start_restore(storage: SharedStorage) -> ArchiveRestore<SharedStorage> {
+    let config = DeviceConfig {
+        name: String::new(),
+        release_after: DEFAULT_RELEASE_AFTER,
+    };
+    let runtime = RuntimeConfig::new(sorrel_wire::signature::VerifyingKey([0; 32]), [9; 32]);
+    ArchiveRestore::start(storage, config, runtime, Timestamp(0)).unwrap()
+}
+
+#[test]
+fn restores_a_version_1_segment() {
+    let (fixtures, key) = (Fixtures::new("archive", 1), create_recovery_key(1));
+    let text = String::from_utf8(fixtures.read_file("recovery-key.txt", || key.to_string().into()))
+        .unwrap();
+    let data = fixtures.read_file("segment.bin", || export_note(&key).data.into());
+    let key: RecoveryKey = text.parse().unwrap();
+    fixtures.assert_text("archive-key.txt", &key.derive_archive_key().to_string());
+    let mut restore = start_restore(SharedStorage::default());
+
+    restore.import_segment(&key, data).unwrap();
+
+    let inbox = restore.finish().unwrap().read_inbox(None, 9).unwrap();
+    assert!(matches!(&inbox[0].content, InboxContent::Blob { data, seq: 1, .. } if data == "note"));
+    assert_eq!(inbox.len(), 2);
+}
+
+#[test]
+fn parses_keys_as_people_type_them_and_rejects_typing_errors() {
+    let key = create_recovery_key(1);
+    let (text, archive_text) = (key.to_string(), key.derive_archive_key().to_string());
+    let typed = format!("\u{feff} {}\r\n", text.to_lowercase().replace('-', " \n"));
+
+    assert_eq!(typed.parse::<RecoveryKey>().unwrap().to_string(), text);
+    for text in [&typed, &archive_text] {
+        assert_eq!(
+            text.parse::<ArchiveKey>().unwrap().to_string(),
+            archive_text
+        );
+    }
+    assert_eq!(
+        archive_text.parse::<RecoveryKey>().unwrap_err(),
+        ArchiveError::WriteOnlyKey
+    );
+    for index in (0..text.len()).filter(|index| index % 5 != 4) {
+        let mut damaged = text.clone();
+        damaged.replace_range(
+            index..=index,
+            if &text[index..=index] == "X" {
+                "Y"
+            } else {
+                "X"
+            },
+        );
+        for text in [&damaged, &text[..index]] {
+            assert_eq!(
+                text.parse::<ArchiveKey>().unwrap_err(),
+                ArchiveError::MalformedKey
+            );
+        }
+    }
+}
+
+#[test]
+fn rejects_an_altered_or_truncated_segment_and_another_key() {
+    let key = create_recovery_key(1);
+    let data = Vec::from(export_note(&key).data);
+    let is_accepted = |key, data| ArchiveCheck::default().add_segment(key, data).is_ok();
+    let other_key = create_recovery_key(2);
+
+    assert!(is_accepted(&key, data.clone()) && !is_accepted(&other_key, data.clone()));
+    assert!(!data.windows(4).any(|bytes| bytes == b"note"));
+    for index in (0..data.len()).step_by(37).chain([data.len() - 1]) {
+        let mut altered = data.clone();
+        altered[index] ^= 1 << (index % 8);
+        assert!(
+            !is_accepted(&key, altered) && !is_accepted(&key, data[..index].into()),
+            "index={index}"
+        );
+    }
+}
+
+#[test]
+fn refuses_to_open_an_interrupted_restore() {
+    let (key, storage) = (create_recovery_key(1), SharedStorage::default());
+    let mut restore = start_restore(storage.clone());
+    (restore.import_segment(&key, export_note(&key).data.into())).unwrap();
+    drop(restore);
+
+    let result = TestRelay::default().open_device(&storage);
+
+    assert!(matches!(
+        result,
+        Err(DeviceError::Archive(ArchiveError::UnfinishedRestore))
+    ));
+}

@@ -1,0 +1,11 @@
+# The encrypted archive
+
+An archive holds signed records, and a restore passes them through the receive path of a backfill. Order, forks and deletions therefore need no second implementation.
+
+- **A missing segment is an error** unless the caller allows it. Each segment names its predecessor. A drive that has not finished its download would otherwise yield a group with permanent losses. A missing *last* segment cannot be detected, so every restore ends with `LostHistory`.
+- **The client checks all segments before it creates a directory.** `Singleton::UnfinishedRestore` makes an interrupted restore unopenable.
+- **The cursor is encrypted**, because apps store it beside the segments, and it names devices and sequence numbers. It names its exporter: another member's cursor would skip the blobs that only that member has pruned.
+- **A deletion outside its stream is exported**, since it may list blobs of earlier segments. A replacement is not: its new blobs may be missing, and the archive would then have neither version.
+- Segments end at 4 MiB, and their messages at 256 KiB, which bounds the memory of a restore.
+
+Not built: an `export_archive` operation of `sorrel device run`, a restore in the notes app, and the calls of the npm package.
