@@ -53,6 +53,8 @@ pub(super) struct Removal {
     pub was_abandoned: bool,
     /// The first epoch without it. A device that leaves finishes before any member shows that epoch.
     pub epoch: Option<u64>,
+    /// The epoch with which the device has finished, if it has left.
+    pub leave_epoch: Option<u64>,
     returned_at: Option<Duration>,
 }
 
@@ -193,7 +195,7 @@ impl Oracle {
         let (target_id, author_id) = (request.target_id, request.author_id);
         let is_addition = matches!(request.kind, RosterRequest::Add { .. });
         if is_committed && target_id == author_id {
-            self.record_removal(target_id, None);
+            self.record_removal(target_id, None).leave_epoch = self.installations[device.0].epoch;
         }
         let removal = self.log.get_removal(target_id);
         let (is_applied, epoch) = match is_addition {
@@ -393,7 +395,7 @@ impl Oracle {
         result
     }
 
-    fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) {
+    fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) -> &mut Removal {
         let is_forced = (self.log.iterate_requests(device_id, false)).any(|request| {
             !self.is_rejected(request) && request.kind == RosterRequest::Remove { is_forced: true }
         });
@@ -407,9 +409,11 @@ impl Oracle {
             is_forced,
             was_abandoned: self.is_abandoned(device_id),
             epoch,
+            leave_epoch: None,
             returned_at: None,
         };
         let removal = self.log.removals.entry(device_id).or_insert(new_removal);
         removal.epoch = removal.epoch.or(epoch);
+        removal
     }
 }
