@@ -1,7 +1,11 @@
 //! The roster log: concurrent and interrupted changes, seals, and a relay that loses them.
 
+use std::time::Duration;
+
 use itertools::Itertools;
-use sorrel_simulator::device::{DAY, MINUTE, Presence, RelayLimits, SECOND, Simulation};
+use sorrel_simulator::device::{
+    DAY, LinkProperties, MINUTE, Presence, RelayLimits, SECOND, Simulation,
+};
 use sorrel_sync::{BlobState, DeviceError, Event, MAX_GROUP_DEVICES, Rejection, SyncState};
 
 use crate::{
@@ -191,6 +195,34 @@ fn continues_in_a_new_epoch_after_a_seal_without_an_entry() {
         assert_eq!(simulation.get_epoch(recipient), Some(old_epoch + 1));
         assert_eq!(simulation.list_roster(recipient), members);
         assert_eq!(simulation.list_inbox(recipient), blobs);
+    }
+}
+
+/// Bug 23.20. The device forgets the seal with its connection, and had not read its markers again.
+#[test]
+fn continues_after_a_disconnection_between_a_sealed_marker_read_and_the_slot_read() {
+    for lifetime in (20..200).step_by(10).map(Duration::from_millis) {
+        let mut simulation = Simulation::from_seed(8);
+        let [device, peer] = simulation.create_group();
+        let old_epoch = simulation.get_epoch(device).unwrap();
+        simulation.set_presence(peer, Presence::Asleep);
+        simulation.inject_seal(peer);
+        let link = LinkProperties {
+            connection_lifetime: Some(lifetime),
+            ..LinkProperties::default()
+        };
+        simulation.set_link(device, link);
+        simulation.restart(device);
+        simulation.run_for(lifetime);
+        simulation.set_link(device, LinkProperties::default());
+
+        simulation.run_for(MINUTE);
+
+        assert_eq!(
+            simulation.get_epoch(device),
+            Some(old_epoch + 1),
+            "lifetime={lifetime:?}"
+        );
     }
 }
 

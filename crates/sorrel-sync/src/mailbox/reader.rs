@@ -266,8 +266,9 @@ impl Reader {
             self.open = Some((source, subscription));
             let is_sync_requested = std::mem::take(&mut self.is_sync_requested);
             self.checkpoint.handle_new_subscription(source);
-            self.markers
-                .take_if(|markers| markers.source != source || !is_own || is_sync_requested);
+            self.markers.take_if(|markers| {
+                markers.source != source || !is_own || is_sync_requested || markers.needs_new_read()
+            });
             if self.markers.is_none() && is_own {
                 self.markers = Some(Markers::new(source, owner, roster, context)?);
             }

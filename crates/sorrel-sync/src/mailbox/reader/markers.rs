@@ -65,6 +65,12 @@ impl Markers {
         self.read.as_ref().is_some_and(Requests::has_failed)
     }
 
+    /// Returns whether a new subscription must repeat the read. Its answer may have been `Sealed`, and the
+    /// session forgets an earlier connection's seal if the next slot is empty.
+    pub fn needs_new_read(&self) -> bool {
+        !self.is_checked && !self.is_unavailable()
+    }
+
     /// Returns whether the relay has reported a foreign marker since the last commit.
     pub fn find_foreign(&mut self, context: &mut Context) -> StorageResult<bool> {
         let mut tokens = context.session.take_markers();
