@@ -52,6 +52,9 @@ Two scans remain. That of the open writes is bounded by `worker_request_bytes`. 
 With 4 gateways every one of 30 nodes coordinated, and most peer links carried less than one message per tick. In single runs of the nodes, two coordinators per gateway saved 155 µs per send, and one saved 190.
 So a worker starts with one, and doubles that with its load. A cluster of three nodes already shows one node all copies of a blob, and the threat model says so.
 
+**Open: avoidance ignores the load of the nodes that remain.** On 30 VMs at 40,000 sends/s with a zone paused (48f2d2b2), gateways also avoided the VMs whose hosts stole CPU. One fast node then
+coordinated 13,000 updates a second against a mean of 5,500, and saturated. Nothing limits the share of nodes that a worker avoids. Such a limit is untested, and so is whether moved subscriptions prolong the overload.
+
 ## Rejected, and wrong guesses
 
 - **An arena for received messages** would save two allocations per message, but one slow write would keep a whole chunk allocated. Each message has its own allocation, and a small write that is open for 100 ms copies its part.
