@@ -60,3 +60,7 @@ Three nodes are behind proxies with a round trip of about 5 ms. Latencies are p9
 | Rebuild of 1.2 GB with its start, round trips of 30 to 80 ms | 46 MB/s | 61 MB/s, before the sources were balanced | 80% of 89: not shown. The window takes about 10 s to open. |
 | The same within a region | not run | 193 MB/s, in 6 s | Not compared with a disk |
 | Cores at 700 sends/s, 2,048 shards against 64 | not run; earlier about 1.05 against 0.38 | 0.49 against 0.35 | **Missed** (1.4), before the status became less frequent |
+
+**Open.** On 30 VMs at 40,000 sends/s, a zone was paused for 60 s. 45 s after its return the busiest nodes were still saturated, p99 was 3.5 s, and no replica counted as caught up.
+One of them listed 113,000 cells and handled 1,800 steps of pulls a second, and repaired nothing. It was not traced. A likely part: a node that is more than 500 ms behind
+matches no recent state, so its writes in flight look like damage again. The next step is to start no anti-entropy pull across a link whose probes show such a backlog.
