@@ -18,7 +18,7 @@ each, with a debug build, on 32 shared cores at a load average of 70. CI allows 
 
 The refusals are the documented ones: a shard has the level of its fullest live replica.
 
-**The goal is missed for an idle receiver whose gateway hangs or loses its network** ([20.170](bug-20.170-idle-device-stays-on-hung-gateway.md)). The receivers above had
+**The goal was missed for an idle receiver whose gateway hangs or loses its network** ([20.170](bug-20.170-idle-device-stays-on-hung-gateway.md)). The receivers above had
 an acknowledgment to send, which started their timeout early.
 
 The load is light, so a hung fsync fills no buffer here. `test_hung_zone.py` and the tests of [14.2](bug-14.2-hung-disk-keeps-subscriptions.md) cover that.

@@ -1,50 +1,60 @@
 import type { DeviceFile } from "./host.js";
 
-const BUFFER_BYTES = 1 << 20;
+const MAX_PENDING_BYTES = 1 << 20;
+
+interface PendingWrite {
+  /** Its position among the pending writes, of which a later one may overlap an earlier one. */
+  index: number;
+  offset: number;
+  bytes: Uint8Array;
+}
 
 /**
- * Merges consecutive writes. SQLite makes two for each page of its log, and a browser takes about 40 µs for each.
+ * Merges adjacent writes. SQLite makes two for each page of its log, in descending order, and a browser
+ * takes 10 to 40 µs for each.
  *
- * A later call reports the error of a merged write. SQLite ends every commit and checkpoint with a flush, so
- * none of those succeeds without its writes.
+ * A later call reports the error of a pending write, and discards all of them. That is safe only because SQLite
+ * ends every commit and checkpoint with a flush, for which the module declares power-safe overwrites.
  */
 export class BufferedFile implements DeviceFile {
   readonly #file: DeviceFile;
-  readonly #buffer = new Uint8Array(BUFFER_BYTES);
-  #offset = 0;
-  #byteCount = 0;
+  #writes: PendingWrite[] = [];
+  #pendingBytes = 0;
+  #firstOffset = Number.POSITIVE_INFINITY;
 
   constructor(file: DeviceFile) {
     this.#file = file;
   }
 
   read(buffer: Uint8Array, offset: number): number {
-    if (offset + buffer.length > this.#offset) this.#writeBuffer();
+    // A short read may lie in a gap before the pending writes.
+    if (offset + buffer.length <= this.#firstOffset) {
+      const byteCount = this.#file.read(buffer, offset);
+      if (byteCount === buffer.length) return byteCount;
+    }
+    this.#applyWrites();
     return this.#file.read(buffer, offset);
   }
 
   write(buffer: Uint8Array, offset: number): number {
-    if (offset !== this.#offset + this.#byteCount || this.#byteCount + buffer.length > BUFFER_BYTES) {
-      this.#writeBuffer();
-      this.#offset = offset;
-    }
-    // SQLite writes at most a page at a time.
-    this.#buffer.set(buffer, this.#byteCount);
-    this.#byteCount += buffer.length;
+    this.#writes.push({ index: this.#writes.length, offset, bytes: buffer.slice() });
+    this.#pendingBytes += buffer.length;
+    this.#firstOffset = Math.min(this.#firstOffset, offset);
+    if (this.#pendingBytes >= MAX_PENDING_BYTES) this.#applyWrites();
     return buffer.length;
   }
 
   truncate(sizeBytes: number): void {
-    this.#writeBuffer();
+    this.#applyWrites();
     this.#file.truncate(sizeBytes);
   }
 
   getSize(): number {
-    return Math.max(this.#file.getSize(), this.#byteCount > 0 ? this.#offset + this.#byteCount : 0);
+    return Math.max(this.#file.getSize(), ...this.#writes.map(({ offset, bytes }) => offset + bytes.length));
   }
 
   flush(): void {
-    this.#writeBuffer();
+    this.#applyWrites();
     this.#file.flush();
   }
 
@@ -53,11 +63,31 @@ export class BufferedFile implements DeviceFile {
     this.#file.close();
   }
 
-  #writeBuffer(): void {
-    const [offset, bytes] = [this.#offset, this.#buffer.subarray(0, this.#byteCount)];
-    this.#byteCount = 0;
-    if (bytes.length > 0 && this.#file.write(bytes, offset) !== bytes.length) {
-      throw new DOMException(`a write of byteCount=${bytes.length} was incomplete`, "QuotaExceededError");
+  #applyWrites(): void {
+    const writes = this.#writes;
+    [this.#writes, this.#pendingBytes, this.#firstOffset] = [[], 0, Number.POSITIVE_INFINITY];
+    for (const { start, end, members } of groupAdjacentWrites(writes)) {
+      const merged = new Uint8Array(end - start);
+      members.sort((left, right) => left.index - right.index);
+      for (const { offset, bytes } of members) merged.set(bytes, offset - start);
+      if (this.#file.write(merged, start) !== merged.length) {
+        throw new DOMException(`a write of byteCount=${merged.length} was incomplete`, "QuotaExceededError");
+      }
     }
   }
+}
+
+/** Returns the ranges that `writes` cover without a gap. */
+function groupAdjacentWrites(writes: PendingWrite[]) {
+  const ranges: { start: number; end: number; members: PendingWrite[] }[] = [];
+  for (const write of writes.sort((left, right) => left.offset - right.offset)) {
+    const [range, end] = [ranges.at(-1), write.offset + write.bytes.length];
+    if (range && write.offset <= range.end) {
+      range.end = Math.max(range.end, end);
+      range.members.push(write);
+    } else {
+      ranges.push({ start: write.offset, end, members: [write] });
+    }
+  }
+  return ranges;
 }

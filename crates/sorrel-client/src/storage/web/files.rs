@@ -8,8 +8,9 @@ use std::sync::Once;
 
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::{
-    AccessMode, LockLevel, OpenOptions, OpenRequest, OpenedFile, SQLiteIoMethods, SQLiteVfs,
-    SyncOptions, VfsError, VfsErrorCode, VfsFile, VfsResult, VfsStore, register_vfs,
+    AccessMode, DeviceCharacteristics, LockLevel, OpenOptions, OpenRequest, OpenedFile,
+    SQLiteIoMethods, SQLiteVfs, SyncOptions, VfsError, VfsErrorCode, VfsFile, VfsResult, VfsStore,
+    register_vfs,
 };
 use wasm_bindgen::prelude::*;
 
@@ -96,6 +97,12 @@ fn convert_result<T>(result: Result<T, JsValue>, code: VfsErrorCode) -> VfsResul
 }
 
 impl VfsFile for HostFile {
+    /// It is SQLite's default on Unix and Windows. Without it, a commit ends with padding after its flush,
+    /// and later reads that padding, which the host's write buffer may have failed to store.
+    fn device_characteristics(&self) -> DeviceCharacteristics {
+        DeviceCharacteristics::POWERSAFE_OVERWRITE
+    }
+
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> VfsResult<usize> {
         convert_result(self.read_at(buffer, offset as f64), VfsErrorCode::IoRead)
     }
