@@ -10,7 +10,7 @@ use super::segment::{CursorContent, SegmentContent, format_segment_name};
 use super::{ArchiveCursor, ArchiveKey, Segment};
 use crate::base::database::{Database, Table};
 use crate::base::error::DeviceError;
-use crate::base::identity::DeviceId;
+use crate::base::identities::Identities;
 use crate::base::record::{RecordId, RecordKind};
 use crate::base::storage::StorageResult;
 use crate::history::{BranchId, History, StoredDeletion, StoredRecord};
@@ -40,9 +40,10 @@ pub(crate) fn export_segment(
     (key, after): (&ArchiveKey, Option<&ArchiveCursor>),
     max_bytes: usize,
     (history, roster): (&History, &Roster),
-    exporter_id: DeviceId,
+    own_identities: &Identities,
     context: &mut Context,
 ) -> Result<Option<Segment>, DeviceError> {
+    let exporter_id = own_identities.get_first().device_id;
     let previous = after
         .map(|cursor| cursor.open(key))
         .transpose()?
@@ -87,7 +88,11 @@ pub(crate) fn export_segment(
     }
     packer.finish_message(history, database)?;
     let (id, heads) = (context.rng.random(), Vec::from_iter(heads.into_values()));
-    let identities = (history.iterate_authors()).filter_map(|id| roster.get_public_identity(id));
+    // The roster lacks the ID of a copy that has not joined.
+    let identities = history.iterate_authors().filter_map(|id| {
+        let own = own_identities.find_newest(|own_id| own_id == id);
+        (roster.get_public_identity(id)).or(own.map(|identity| &identity.public_identity))
+    });
     let content = SegmentContent {
         id,
         previous_id: after.and_then(ArchiveCursor::get_segment_id),

@@ -47,7 +47,7 @@ impl<S: Storage> Device<S> {
                 (key, after),
                 max_bytes,
                 (&components.history, &components.roster),
-                components.identities.get_first().device_id,
+                &components.identities,
                 context,
             )
         })

@@ -188,6 +188,24 @@ mod tests {
     }
 
     #[test]
+    fn restores_the_blobs_of_a_copy_that_has_not_joined() {
+        let mut simulation = Simulation::from_seed(1);
+        let [original, _] = simulation.create_group();
+        let backup = simulation.take_backup(original);
+        let copy = simulation.restore_backup(&backup);
+        simulation.send_blobs(copy, 1, 10);
+        let oracle = &mut simulation.oracle;
+        oracle.start_archive();
+
+        oracle.export_archive(copy);
+
+        let archive = oracle.archive.as_ref().unwrap();
+        let inbox =
+            (oracle.restore_inbox(&archive.recovery_key, archive.segments.clone())).unwrap();
+        assert!(matches!(inbox[0], InboxContent::Blob { .. }), "{inbox:?}");
+    }
+
+    #[test]
     fn rejects_a_missing_a_repeated_a_misordered_and_a_deleted_blob() {
         let mut simulation = Simulation::from_seed(1);
         let [author, _] = simulation.create_group();
