@@ -17,6 +17,9 @@ members had pruned. In a pair with a dormant device, edits of one note filled th
 **A wrong guess.** The end of a reported loss first got its stub only if its ancestors were listed or stored, to avoid a second wait. Its holder then never answered that it lacks the record,
 and the device asked again at every drain (`deletion` seed 72). Every listed end of a gap now gets its stub.
 
+**A second one.** A holder attached only the pruned deletions within a requested range. A backup that had signed another record with a deletion's number asked only for later ones,
+and kept the deleted blob (`deletion` seed 103842). A holder that lacks a range now attaches its author's earlier deletions too.
+
 **Results,** in the simulator. A new device gets a note of 5,000 replaced edits in 0.36 MB, from the author or from another holder. A pair with a dormant device and a quota of 2,000 cells
 replaces 10 kB 1,000 times without a refusal, and leaves under 100 cells.
 

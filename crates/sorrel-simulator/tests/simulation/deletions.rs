@@ -148,6 +148,30 @@ fn backup_erases_a_blob_whose_deletion_every_member_has_pruned() {
     assert!(entries.any(|entry| matches!(entry.content, InboxContent::Deletion { seq: 2, .. })));
 }
 
+/// The backup has another record with the deletion's number, so it requests only later ones.
+#[test]
+fn backup_erases_a_blob_whose_pruned_deletion_is_on_the_branch_of_its_original() {
+    let mut simulation = Simulation::from_seed(9);
+    let [phone, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 1);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(phone);
+    simulation.delete_blobs(phone, &blobs);
+    send_until_sent(&mut simulation, phone, 1);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(
+        [phone, laptop].map(|device| simulation.prune(device)),
+        [1, 1]
+    );
+
+    let copy = simulation.restore_backup(&backup);
+    simulation.send_blob(copy, b"before its first sync");
+    simulation.run_until_converged();
+
+    let mut entries = simulation.read_stored_inbox(copy).into_iter();
+    assert!(entries.any(|entry| matches!(entry.content, InboxContent::Deletion { seq: 2, .. })));
+}
+
 #[test]
 fn new_device_marks_the_repetition_of_a_deleted_blob_as_a_duplicate() {
     let mut simulation = Simulation::from_seed(6);

@@ -31,7 +31,7 @@ use crate::delivery::evictions::EvictionLedger;
 use crate::delivery::outbox::Outbox;
 use crate::history::History;
 use crate::message::envelope::CellSealer;
-use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RepairAnswer, RepairRequest};
+use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairAnswer, RepairRequest};
 use crate::peers::holders::Holders;
 use crate::peers::peer_table::PeerTable;
 use crate::roster::Roster;
@@ -223,7 +223,8 @@ impl Transfers {
                         && lacked.iter().any(|lacked| lacked.id == id)
                 })
             };
-            let (mut gained, mut lacked, mut pruned) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut gained, mut lacked, mut pruned) =
+                (Vec::new(), Vec::new(), Vec::<RecordRange>::new());
             for &range in answer
                 .request
                 .ranges
@@ -238,6 +239,14 @@ impl Transfers {
                 )? {
                     Some(record) => {
                         lacked.push(record);
+                        // After a fork, the requester may have other records with the numbers below the range.
+                        let earlier = pruned
+                            .iter()
+                            .rfind(|earlier| earlier.author == range.author);
+                        let after_seq = earlier
+                            .map_or(0, |earlier| earlier.last.seq)
+                            .min(range.after_seq);
+                        let range = RecordRange { after_seq, ..range };
                         if answer.lacked.is_none()
                             && history
                                 .find_pruned_deletion(&range, &mut context.database)?
