@@ -17,9 +17,9 @@ use crate::tiered::StorageKey;
 /// `fallocate` would not do: the first write to each still changes metadata.
 const MAX_PREALLOCATION_BYTES: usize = 1 << 20;
 
-/// A frame of this size extends the file by itself. Writing its blocks twice would cost more than
-/// allocating them in its commit.
-const MIN_EXTENDING_FRAME_BYTES: usize = 64 << 10;
+/// Frames of this mean size extend the file by themselves. Writing their blocks twice would cost more
+/// than the metadata of allocating them in each commit.
+const MIN_EXTENDING_FRAME_BYTES: u64 = 16 << 10;
 
 /// Written buffers are kept for reuse up to this total capacity.
 const MAX_SPARE_BYTES: usize = 8 << 20;
@@ -35,6 +35,8 @@ pub(super) struct LogWriter {
     position: LogPosition,
     /// The last frame has records.
     has_unmarked_tail: bool,
+    /// A moving average.
+    mean_frame_bytes: u64,
     frame: AlignedBuffer,
 }
 
@@ -55,6 +57,7 @@ impl LogWriter {
             files,
             storage_key,
             rng,
+            mean_frame_bytes: 0,
             frame: AlignedBuffer::default(),
         })
     }
@@ -143,7 +146,8 @@ impl LogWriter {
         let file = &self.files[self.file_index];
         file.write_all_at(frame, self.offset)?;
         let end = self.offset + frame.len() as u64;
-        if frame.len() >= MIN_EXTENDING_FRAME_BYTES {
+        self.mean_frame_bytes = (15 * self.mean_frame_bytes + frame.len() as u64) / 16;
+        if self.mean_frame_bytes >= MIN_EXTENDING_FRAME_BYTES {
             self.file_bytes = self.file_bytes.max(end);
         } else if end > self.file_bytes {
             let zero_bytes = (end as usize / 4)
