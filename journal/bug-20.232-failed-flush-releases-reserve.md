@@ -45,7 +45,7 @@ Each release also left 16 KiB free, which that program always took.
 The control and the test then passed in 8 of 8 and 10 of 10 runs, at a load average of 75 on 32 cores.
 
 **Remainder.** A block is still free between the truncation and the write that uses it, so a program that wins most of those races takes the reserve. And a flush that exceeds the reserve waits for space,
-during which the log is not trimmed: removals stop after 5/16 of the reserve in log frames.
+during which the log is not trimmed: removals stop after 9/16 of the reserve in log frames.
 
 **Test.** In `sorrel-store`, `merge_space::all_removals_complete_while_another_program_keeps_filling_the_disk`, `removals_continue_while_a_merge_borrows_the_reserve_file` and `*despite_a_concurrent_write`.
 `test_removals_continue_if_disks_fill_before_a_checkpoint` in `regressions/` keeps its marker for the remainder.

@@ -10,4 +10,9 @@ Open.
 
 **Attempt.** The estimate now counts only the records of the merged runs (`bound_live_bytes` in `tiered/cold.rs`), and the test passed in its one run since. Older live cells of the shard still count.
 
+**A deadlock beside it.** The test's control failed once under load with 256 shards, with one node full and its cells not removed. A shared file is freed only once nearly all of its cells are removed,
+but removals stopped at 11/16 of the reserve, to leave space for a merge that could not start. The test's 30,000 tombstones, in small files of whole blocks, took about that much: passing runs came down to 2.7 of 4 MiB.
+The failure did not repeat in 16 runs on real processes, and does on a simulated disk (`removals_free_a_shared_file_whose_tombstones_take_much_of_the_reserve_file`). The removal of live cells now continues to 7/16.
+That alone still failed the simulated test: the copies of the last live cells then took the reserve, and the acks of those same cells were refused. Such copies now count as borrowed.
+
 **Test.** `test_shared_file_without_live_cells_is_freed_on_a_full_disk`, an expected failure that depends on the timing of a checkpoint.

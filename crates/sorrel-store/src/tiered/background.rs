@@ -137,6 +137,7 @@ impl TieredStore {
     pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
         let work = PendingWork {
             finished_log_index: self.find_finished_log_index(),
+            is_reclaiming: self.merges.is_reclaiming,
             memory_bytes: self.state.active_bytes + self.frozen_bytes,
             import_bytes: self.imports.count_pending_bytes(),
             slice_bytes: self.options.slice_bytes,

@@ -115,6 +115,10 @@ impl MergeBudget {
         }
     }
 
+    pub fn has_reclaimable_file(&self) -> bool {
+        !self.reclaimable_files.is_empty()
+    }
+
     /// Returns about the most that one slice of a merge of `inputs` writes.
     pub fn estimate_output_bytes(&self, cold: &ColdTier, inputs: &[Layer]) -> u64 {
         (count_disk_bytes(inputs).min(cold.bound_live_bytes(inputs))).min(self.slice_bytes)

@@ -38,6 +38,8 @@ pub(super) struct Merges {
     shard_index: usize,
     /// Per shard: without pressure, it needs no merge before this time unless its layers change.
     idle_deadlines: Vec<Duration>,
+    /// The last budget had space to free a shared file.
+    pub is_reclaiming: bool,
     /// The size of the last flush.
     pub flush_bytes: u64,
     /// Bytes that merges have written since the store was opened.
@@ -80,6 +82,7 @@ impl TieredStore {
         let Ok(budget) = &mut self.measure_merge_budget() else {
             return;
         };
+        self.merges.is_reclaiming = budget.has_reclaimable_file();
         if self.merges.written_bytes - self.merges.committed_bytes > budget.max_uncommitted_bytes {
             self.manifest.next_merge_commit_time = self.now;
             return;

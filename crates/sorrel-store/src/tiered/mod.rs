@@ -203,7 +203,11 @@ impl TieredStore {
         let is_blocked = self.log_progress.is_disk_full
             || (has_job_failed && space_class != SpaceClass::Delivery);
         let is_deferrable = !self.plan.is_empty() && space_class != SpaceClass::Delivery;
-        if (needs_space && is_blocked) || !self.space.can_log_update(is_deferrable) {
+        if (needs_space && is_blocked)
+            || !self
+                .space
+                .can_log_update(is_deferrable, self.plan.removed_count)
+        {
             return Err(StoreError::DiskFull);
         }
         let is_full = |used_bytes: u64, limit_bytes: u64| {

@@ -29,8 +29,12 @@ pub(super) const MIN_UPDATE_SIXTEENTHS: u64 = 5;
 /// Sixteenths that must be left for an update even while a flush or a merge borrows space.
 const MIN_LOG_SIXTEENTHS: u64 = 3;
 
-/// Sixteenths that must be left for a removal, whose tombstones must leave space for deliveries and merges.
-const MIN_REMOVAL_SIXTEENTHS: u64 = 11;
+/// Sixteenths that must be left for tombstones of absent cells, which free no space.
+const MIN_TOMBSTONE_SIXTEENTHS: u64 = 11;
+
+/// The same for the removal of live cells. It may use most of the share of merges and deliveries,
+/// because a merge that does not fit will fit only after more removals.
+const MIN_REMOVAL_SIXTEENTHS: u64 = 7;
 
 /// Sixteenths of the reserve file's size that deliveries may use on a full disk, until cells are removed.
 const MAX_DELIVERY_SIXTEENTHS: u64 = 4;
@@ -70,6 +74,8 @@ pub(super) struct DiskSpace {
 pub(super) struct PendingWork {
     /// The log file that the checkpoint in progress is about to trim.
     pub finished_log_index: Option<usize>,
+    /// Merges are about to free a shared file.
+    pub is_reclaiming: bool,
     /// The size of the memory tier, which bounds what a flush writes.
     pub memory_bytes: usize,
     /// What imports have accepted, and no layer holds yet.
@@ -94,6 +100,7 @@ impl DiskSpace {
     ) -> io::Result<Self> {
         let PendingWork {
             finished_log_index,
+            is_reclaiming,
             memory_bytes,
             import_bytes,
             slice_bytes,
@@ -134,8 +141,9 @@ impl DiskSpace {
             .run_file_bytes
             .load(Ordering::Relaxed)
             .saturating_sub(run_bytes);
-        let merged_bytes = shared_file_bytes.saturating_sub(shared_run_bytes);
-        let borrowed_bytes = transient_bytes.saturating_sub(merged_bytes)
+        let pinned_bytes =
+            u64::from(!is_reclaiming) * shared_file_bytes.saturating_sub(shared_run_bytes);
+        let borrowed_bytes = transient_bytes.saturating_sub(pinned_bytes)
             + finished_log_index.map_or(0, |index| log_lengths[index]);
         let reserve_file = &context.reserve_file;
         let usable_bytes = free_bytes.saturating_add(reserve_file.get_length());
@@ -186,13 +194,18 @@ impl DiskSpace {
     }
 
     /// Returns whether the reserve file admits an update. One that the log cannot commit would delay
-    /// every later vote. `is_deferrable` means that no delivery depends on it.
+    /// every later vote. `is_deferrable` means that no delivery depends on it, and `removed_count` is
+    /// the number of live cells that it removes.
     ///
     /// Replicas merge at the same time, and a device repeats a refused ack only at its next sync. So
     /// what a merge has borrowed counts as free, and losses reduce the share of merges first.
-    pub fn can_log_update(&self, is_deferrable: bool) -> bool {
+    pub fn can_log_update(&self, is_deferrable: bool, removed_count: u64) -> bool {
+        let sixteenths = match removed_count {
+            0 => MIN_TOMBSTONE_SIXTEENTHS,
+            _ => MIN_REMOVAL_SIXTEENTHS,
+        };
         let min_update_bytes = self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS);
-        let min_removal_bytes = (self.count_reserve_bytes(MIN_REMOVAL_SIXTEENTHS))
+        let min_removal_bytes = (self.count_reserve_bytes(sixteenths))
             .saturating_sub(self.delivery_bytes + self.lost_bytes)
             .max(self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS + 1));
         let min_bytes = match is_deferrable {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_store::executor::TaskQueue;
-use sorrel_store::{ShardId, Store, StoreOptions};
+use sorrel_store::{ShardId, Store, StoreConfig, StoreOptions};
 
 use crate::common::{SHARD_COUNT, create_config, create_mailbox_id};
 use crate::node::Node;
@@ -186,4 +186,33 @@ fn new_layers_are_merged_while_the_oldest_layer_does_not_fit() {
         let layer_count = node.store.get_usage().merges.max_layer_count;
         assert!(layer_count <= 3, "layer_count={layer_count}");
     }
+}
+
+#[test]
+fn removals_free_a_shared_file_whose_tombstones_take_much_of_the_reserve_file() {
+    let config = StoreConfig {
+        layout: 16.try_into().unwrap(),
+        ..create_config()
+    };
+    let options = StoreOptions {
+        merge_interval: Duration::from_secs(1 << 20),
+        ..create_reserve_options()
+    };
+    let mut node = Node::open_with_config(Default::default(), config, options, 0).unwrap();
+    // The merges start during the last batches, and copy their cells.
+    let batches = [0..64, 64..128, 128..192, 192..256, 256..312, 312..320];
+    let list_batches = || itertools::iproduct!(batches.clone(), 0..40);
+    for (batch, mailbox_index) in list_batches() {
+        node.append_cells(mailbox_index, batch).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    assert_eq!(node.list_run_names().len(), 1);
+    set_free_bytes(&node, 0);
+
+    for (batch, mailbox_index) in list_batches() {
+        node.remove_cells(mailbox_index, batch).unwrap();
+        node.run_interval(Duration::from_millis(50));
+    }
+    node.run_seconds(10);
+    assert!(node.disk.get_used_bytes() < 3 * RESERVE_FILE_BYTES);
 }
