@@ -20,7 +20,7 @@ const UNCOMMITTED_DIVISOR: u64 = 4;
 const COPY_SAFETY_FACTOR: u64 = 2;
 
 /// On a contended disk, another program takes a part of what a merge writes. So its inputs must be
-/// this many times its output, unless they are [`MIN_CONTENDED_INPUT_COUNT`] layers.
+/// this many times its output, unless they are [`MIN_CONTENDED_INPUT_COUNT`] layers or free a shared file.
 const MIN_CONTENDED_SIZE_RATIO: u64 = 2;
 const MIN_CONTENDED_INPUT_COUNT: usize = 8;
 
@@ -129,7 +129,8 @@ impl MergeBudget {
         let oldest_file_id = inputs.iter().find_map(Layer::get_shared_file_id);
         let output_bytes = self.estimate_output_bytes(cold, inputs);
         let is_worth_losses = MIN_CONTENDED_SIZE_RATIO * output_bytes <= count_disk_bytes(inputs)
-            || inputs.len() >= MIN_CONTENDED_INPUT_COUNT;
+            || inputs.len() >= MIN_CONTENDED_INPUT_COUNT
+            || oldest_file_id.is_some_and(|file_id| self.reclaimable_files.contains(&file_id));
         output_bytes <= self.mergeable_bytes
             && (!self.is_contended || is_worth_losses)
             && oldest_file_id.is_none_or(|file_id| {

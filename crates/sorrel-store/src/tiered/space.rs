@@ -39,6 +39,10 @@ const MIN_REMOVAL_SIXTEENTHS: u64 = 7;
 /// Sixteenths of the reserve file's size that deliveries may use on a full disk, until cells are removed.
 const MAX_DELIVERY_SIXTEENTHS: u64 = 4;
 
+/// Space is short unless this many times the merged part of shared files is available. Otherwise
+/// a few small runs could keep a large file until their scheduled merges.
+const MERGED_SHARED_FACTOR: u64 = 4;
+
 /// A cell is written to the log and then to a run.
 const APPEND_BYTES: u64 = 2 * (BODY_BYTES + ENTRY_BYTES) as u64;
 
@@ -63,6 +67,8 @@ pub(super) struct DiskSpace {
     delivery_bytes: u64,
     /// Size of the files that hold several runs, including their runs that are already merged.
     pub shared_file_bytes: u64,
+    /// The part of `shared_file_bytes` that is already merged.
+    merged_shared_bytes: u64,
     /// `shared_file_bytes` takes a pass over all layers, and changes only with a flush or a manifest.
     pub are_shared_files_stale: bool,
     /// Space to flush the memory tier and to merge the layers of any shard.
@@ -141,8 +147,8 @@ impl DiskSpace {
             .run_file_bytes
             .load(Ordering::Relaxed)
             .saturating_sub(run_bytes);
-        let pinned_bytes =
-            u64::from(!is_reclaiming) * shared_file_bytes.saturating_sub(shared_run_bytes);
+        let merged_shared_bytes = shared_file_bytes.saturating_sub(shared_run_bytes);
+        let pinned_bytes = u64::from(!is_reclaiming) * merged_shared_bytes;
         let borrowed_bytes = transient_bytes.saturating_sub(pinned_bytes)
             + finished_log_index.map_or(0, |index| log_lengths[index]);
         let reserve_file = &context.reserve_file;
@@ -162,6 +168,7 @@ impl DiskSpace {
                 .min(margin_bytes / RESERVE_MARGIN_DIVISOR),
             delivery_bytes: self.delivery_bytes,
             shared_file_bytes,
+            merged_shared_bytes,
             are_shared_files_stale: false,
             working_bytes: reserved_bytes.saturating_sub(transient_bytes),
             margin_bytes,
@@ -228,7 +235,9 @@ impl DiskSpace {
     pub fn get_pressure(&self) -> SpacePressure {
         if self.is_low() {
             SpacePressure::High
-        } else if self.used_bytes / 2 > self.get_available_bytes() {
+        } else if (self.used_bytes / 2).max(MERGED_SHARED_FACTOR * self.merged_shared_bytes)
+            > self.get_available_bytes()
+        {
             SpacePressure::Moderate
         } else {
             SpacePressure::None

@@ -216,3 +216,32 @@ fn removals_free_a_shared_file_whose_tombstones_take_much_of_the_reserve_file() 
     node.run_seconds(10);
     assert!(node.disk.get_used_bytes() < 3 * RESERVE_FILE_BYTES);
 }
+
+#[test]
+fn small_live_runs_do_not_keep_a_shared_file_after_another_program_has_competed() {
+    let mut node = Node::create(StoreOptions {
+        merge_interval: Duration::from_secs(1 << 20),
+        ..create_reserve_options()
+    });
+    let mailbox_indexes = list_mailbox_indexes();
+    for (mailbox_index, first) in itertools::iproduct!(&mailbox_indexes[1..], (0..640).step_by(64))
+    {
+        node.append_cells(*mailbox_index, first..first + 64)
+            .unwrap();
+    }
+    node.append_cells(mailbox_indexes[0], 0..1).unwrap();
+    node.store.write_checkpoint().unwrap();
+    node.disk.fill_periodically(37);
+    (0..30).for_each(|_| {
+        node.store.set_metadata(b"key", Some(&[0; 20_000])).unwrap();
+        node.store.set_metadata(b"key", None).unwrap();
+        node.run_seconds(1);
+    });
+    node.disk.fill_periodically(u64::MAX);
+    let initial_bytes = node.disk.get_used_bytes();
+    for mailbox_index in &mailbox_indexes[1..] {
+        node.remove_cells(*mailbox_index, 0..640).unwrap();
+    }
+    node.run_seconds(10);
+    assert!(node.disk.get_used_bytes() < initial_bytes - (1 << 20));
+}

@@ -58,7 +58,7 @@ impl FileSystem for ReservingFileSystem {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let (reserve, class) = (&self.reserve, self.classify_file(name));
         self.wrap_file(name, || {
-            reserve.retry_write(0, class, || reserve.file_system.create_file(name))
+            reserve.retry_write(None, class, || reserve.file_system.create_file(name))
         })
     }
 
@@ -69,7 +69,9 @@ impl FileSystem for ReservingFileSystem {
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         let reserve = &self.reserve;
         let rename_file = || reserve.file_system.rename_file(name, new_name);
-        reserve.retain_file(new_name, || reserve.retry_write(0, self.class, rename_file))
+        reserve.retain_file(new_name, || {
+            reserve.retry_write(None, self.class, rename_file)
+        })
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -103,7 +105,7 @@ impl File for ReservingFile {
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        match self.inner.write_all_at(buffer, offset) {
+        match (self.reserve).try_write(|| self.inner.write_all_at(buffer, offset)) {
             Err(error) if is_disk_full(&error) && self.reserve.max_bytes > 0 => {}
             result => {
                 self.reserve.record_write(buffer.len(), self.class);
@@ -114,13 +116,17 @@ impl File for ReservingFile {
         for (chunk, offset) in (buffer.chunks(step_bytes)).zip((offset..).step_by(step_bytes)) {
             let write_chunk = || self.inner.write_all_at(chunk, offset);
             self.reserve.record_write(chunk.len(), self.class);
-            (self.reserve).retry_write(chunk.len(), self.class, write_chunk)?;
+            (self.reserve).retry_write(
+                Some((&*self.inner, chunk.len())),
+                self.class,
+                write_chunk,
+            )?;
         }
         Ok(())
     }
 
     fn write_padding_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        self.inner.write_padding_at(buffer, offset)
+        (self.reserve).try_write(|| self.inner.write_padding_at(buffer, offset))
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -10,7 +10,7 @@ mod file_system;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 
 use self::file_system::ReservingFileSystem;
 use crate::executor::lock_mutex;
@@ -44,6 +44,9 @@ pub(super) struct ReserveFile {
     max_bytes: u64,
     /// Locked while blocks move.
     files: Mutex<Files>,
+    /// Held for reading during a write, and for writing while released blocks are free. So the store's
+    /// own writes never count as losses.
+    write_lock: RwLock<()>,
     /// For each run file, a reference count of its handles.
     leases: Mutex<BTreeMap<String, Weak<()>>>,
     file_bytes: AtomicU64,
@@ -94,6 +97,7 @@ impl ReserveFile {
             file_system,
             max_bytes,
             files: Mutex::default(),
+            write_lock: RwLock::default(),
             leases: Mutex::default(),
             file_bytes: AtomicU64::new(0),
             retained_bytes: AtomicU64::new(0),
@@ -347,28 +351,48 @@ impl ReserveFile {
         }
     }
 
-    /// Repeats `write` of `byte_count` bytes while it finds the disk full and the reserve can shrink.
+    /// Runs `write` without the reserve.
+    fn try_write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let _guard = self
+            .write_lock
+            .read()
+            .unwrap_or_else(PoisonError::into_inner);
+        write()
+    }
+
+    /// Repeats `write` while it finds the disk full and the reserve can shrink. `target` is its file
+    /// and its size in bytes, unless it changes only the directory.
     fn retry_write<T>(
         &self,
-        byte_count: usize,
+        target: Option<(&dyn File, usize)>,
         class: WriteClass,
         write: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut result = write();
+        let mut result = self.try_write(&write);
         if !result.as_ref().is_err_and(is_disk_full) {
             return result;
         }
         let files = &mut lock_mutex(&self.files);
-        let mut release_bytes = byte_count.max(1).next_multiple_of(BLOCK_BYTES) as u64;
-        let mut free_bytes = self.file_system.get_available_bytes()?;
+        let _guard = self
+            .write_lock
+            .write()
+            .unwrap_or_else(PoisonError::into_inner);
+        // A write that fails may have allocated some of its blocks.
+        let count_kept_bytes = || -> io::Result<u64> {
+            let file_bytes = target.map_or(Ok(0), |(file, _)| file.get_allocated_bytes())?;
+            Ok(file_bytes.saturating_add(self.file_system.get_available_bytes()?))
+        };
+        let byte_count = target.map_or(1, |(_, byte_count)| byte_count);
+        let mut release_bytes = byte_count.next_multiple_of(BLOCK_BYTES) as u64;
+        let mut kept_bytes = count_kept_bytes()?;
         while let released_bytes @ 1.. = self.release_bytes(files, release_bytes, class)? {
             result = write();
             if !result.as_ref().is_err_and(is_disk_full) {
                 break;
             }
-            let expected_bytes = free_bytes.saturating_add(released_bytes);
-            free_bytes = self.file_system.get_available_bytes()?;
-            match expected_bytes.saturating_sub(free_bytes) {
+            let expected_bytes = kept_bytes.saturating_add(released_bytes);
+            kept_bytes = count_kept_bytes()?;
+            match expected_bytes.saturating_sub(kept_bytes) {
                 0 => release_bytes = RELEASE_OVERHEAD_BYTES,
                 lost_bytes => drop(self.lost_bytes.fetch_add(lost_bytes, Ordering::Relaxed)),
             }
