@@ -15,8 +15,8 @@ but removals stopped at 11/16 of the reserve, to leave space for a merge that co
 The failure did not repeat in 16 runs on real processes, and does on a simulated disk (`removals_free_a_shared_file_whose_tombstones_take_much_of_the_reserve_file`). The removal of live cells now continues to 7/16.
 The copies that free a shared file count as borrowed, so that they refuse no ack.
 
-The control then still failed in 2 of 12 runs, now with every cell removed and the file not freed. The probable cause was the new rule for a contended disk ([20.232](bug-20.232-failed-flush-releases-reserve.md)):
-a small live run cannot halve its input, so it kept the file. And a write that had allocated part of its blocks, or another thread's write, counted as a loss to another program. Such runs are now exempt, and neither counts.
+The control then still failed in 2 of 12 runs, now with every cell removed and the file not freed. The cause was the new rule for a contended disk ([20.232](bug-20.232-failed-flush-releases-reserve.md)):
+a small live run cannot halve its input, so it kept the file. And a write that had allocated part of its blocks, or another thread's write, counted as a loss to another program: up to 512 KiB without any competitor. Such runs are now exempt, and neither counts.
 A shared file that is mostly merged also causes space pressure, so that its last runs do not wait up to 3 minutes for their schedule.
 
 **Test.** `test_shared_file_without_live_cells_is_freed_on_a_full_disk`, an expected failure that depends on the timing of a checkpoint.
