@@ -229,7 +229,7 @@ fn small_live_runs_do_not_keep_a_shared_file_after_another_program_has_competed(
         node.append_cells(*mailbox_index, first..first + 64)
             .unwrap();
     }
-    node.append_cells(mailbox_indexes[0], 0..1).unwrap();
+    node.append_cells(mailbox_indexes[0], 0..30).unwrap();
     node.store.write_checkpoint().unwrap();
     node.disk.fill_periodically(37);
     (0..30).for_each(|_| {
