@@ -37,4 +37,7 @@ But the code was wrong for Windows too: backup programs restore those times, and
 
 ## The wheel
 
-`pip install` compiled the binding generator with the release profile's link-time optimization. The profile `wheel` has none, and does not optimize the generator.
+`pip install` had taken 21 minutes, 20 of them CPU time, on seven saturated cores. The profile `wheel` drops link-time optimization and the single code generation unit. One run then took 5.3 minutes on 32 cores at a
+load average of about 160, with 20 minutes of CPU time. So the build is parallel now, and no cheaper by this measurement.
+
+**Wrong guess:** that the generator is built with the wheel's profile. maturin builds it with `dev`, where its 98 dependencies have `opt-level = 3`. That remains to be fixed.

@@ -69,13 +69,7 @@ export type BlobState = "queued" | "sent" | "delivered";
 export type RefusalReason = "mailboxQuota" | "relayFull" | "addressLimit" | "noCredit";
 export type WaitCause = "history" | "relayDataLoss" | "upgrade" | "discardedFragments" | "fullGroup";
 export type LossCause =
-  | "unrecorded"
-  | "relayDataLoss"
-  | "noMemberWithHeads"
-  | "forkedSender"
-  | "copiedDirectory"
-  | "import"
-  | "archive";
+  "unrecorded" | "relayDataLoss" | "noMemberWithHeads" | "forkedSender" | "copiedDirectory" | "import" | "archive";
 
 export interface SendReceipt extends BlobId {
   id: RecordId;
