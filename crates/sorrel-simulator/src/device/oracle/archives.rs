@@ -187,12 +187,22 @@ mod tests {
         assert!(export(reader, Some(&cursor)).is_some());
     }
 
+    /// Bug 23.1.
     #[test]
     fn restores_the_blobs_of_a_copy_that_has_not_joined() {
         let mut simulation = Simulation::from_seed(1);
         let [original, _] = simulation.create_group();
         let backup = simulation.take_backup(original);
+        simulation.send_blobs(original, 1, 10);
+        simulation.run_until_converged();
         let copy = simulation.restore_backup(&backup);
+        simulation.set_presence(copy, crate::device::Presence::Online);
+        let original_id = simulation.oracle.get_device_id(original);
+        let has_new_id = (0..1000).any(|_| {
+            simulation.run_for(std::time::Duration::from_millis(1));
+            simulation.oracle.get_device_id(copy) != original_id
+        });
+        assert!(has_new_id);
         simulation.send_blobs(copy, 1, 10);
         let oracle = &mut simulation.oracle;
         oracle.start_archive();
@@ -202,7 +212,7 @@ mod tests {
         let archive = oracle.archive.as_ref().unwrap();
         let inbox =
             (oracle.restore_inbox(&archive.recovery_key, archive.segments.clone())).unwrap();
-        assert!(matches!(inbox[0], InboxContent::Blob { .. }), "{inbox:?}");
+        assert_eq!(oracle.check_restored_inbox(&inbox, Some(archive)), Ok(()));
     }
 
     #[test]
