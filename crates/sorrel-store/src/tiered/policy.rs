@@ -34,8 +34,9 @@ const MIN_SHARD_COUNT: u32 = 16;
 const MAX_SHARD_COUNT: u32 = 64;
 
 /// Flushes are merged at once only while the node flushes at most this much per second. That rewrites
-/// a cell nine times on average, and a busier node has more mailboxes among which to hide it.
-const MAX_FLUSH_BYTES_PER_SECOND: f64 = 800.0 * 1024.0;
+/// a cell nine times on average, and a busier node has more mailboxes among which to hide it. At half of
+/// this rate they are too few for the audit's limit (`journal/store-tail.md`).
+const MAX_FLUSH_BYTES_PER_SECOND: f64 = 1.8e6;
 
 /// All layers are merged once garbage exceeds this share of the rest. With 4% of overhead per cell, and
 /// 2% more if each has a mailbox of its own, disk use settles below 1.3 times the live cells. The share
