@@ -16,8 +16,6 @@ from urllib.parse import urlsplit
 import pytest
 from sorrel import (
     ArchiveSource,
-    derive_archive_key,
-    generate_recovery_key,
     BlobState,
     Client,
     ClientOptions,
@@ -34,6 +32,8 @@ from sorrel import (
     SorrelError,
     SyncOutcome,
     WebPushKeys,
+    derive_archive_key,
+    generate_recovery_key,
     unpack_blob,
 )
 
