@@ -52,7 +52,8 @@ The record cache empties one segment at a time, and a scan of cell IDs returns a
 | 150,000; 1.8 MB/s | No | 30 | 7.0 | 4.7% | |
 
 So the limit is a rate per node: below it the rewrites are cheap, and far above it the larger population hides a mailbox. At 800 KiB/s, the first choice, a node just above it missed the audit's 5% by up to 0.7 points.
-The limit is now 1.8 MB/s, with which 100,000, 145,000 and 160,000 groups give 4.4, 4.1 and 4.4%. The benchmark's 30 nodes flush about 2.2 MB/s each, so they should stay above it; that was not measured again.
+The limit is now 1.8 MB/s, with which 100,000, 145,000 and 160,000 groups give 4.4, 4.1 and 4.4%. The rule divides a flush by the full 10 s, although a busy node checkpoints after 6 to 10 s, so only a node above 3 MB/s never merges at once.
+The benchmark's 30 nodes flush about 2.2 MB/s each, so they now merge some flushes, and probably write more than measured above. Next: divide by the real interval, and measure again.
 The wrong guess was that the population would compensate sooner. A node of the reference mix at the average production rate flushes about 1.5 MB/s, and merging that at once costs 32 KB per send.
 Not tried: freezing all replicas at the same wall-clock times while staggering only the writes, which would give one set of boundaries instead of three.
 

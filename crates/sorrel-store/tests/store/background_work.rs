@@ -44,7 +44,7 @@ fn busy_node_with_many_shards_writes_each_flush_once_with_few_syncs_and_manifest
         observed_counts[index].fetch_add(amount, Ordering::Relaxed);
     }));
     for _ in 0..45 {
-        append_for_one_second(&mut node, 1500);
+        append_for_one_second(&mut node, 3200);
         for _ in 0..10 {
             node.run_interval(Duration::from_millis(100));
         }
@@ -52,7 +52,7 @@ fn busy_node_with_many_shards_writes_each_flush_once_with_few_syncs_and_manifest
 
     let [run_bytes, run_sync_count, manifest_bytes] =
         counts.each_ref().map(|count| count.load(Ordering::Relaxed));
-    assert!(run_bytes < 45 * 1500 * 1500, "run_bytes={run_bytes}");
+    assert!(run_bytes < 45 * 3200 * 1500, "run_bytes={run_bytes}");
     // The schedule merges a quarter of the shards in this time.
     assert!(run_sync_count < 300, "run_sync_count={run_sync_count}");
     assert!(
