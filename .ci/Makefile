@@ -1,4 +1,4 @@
-# The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
+# The steps of .ci/run and their dependencies. journal/measurements/ci-time.md has their durations.
 STEPS := check-format install-tools lint-scripts lint-deployment lint-workspace lint-peer-driver build-tests \
     test-workspace check-promises test-operations test-unified-push build-bindings test-bindings \
     check-release-features check-phone-dependencies test-benchmarks build-releases test-regressions \

@@ -38,6 +38,10 @@ def read_thread_totals(pid: int) -> tuple[int, int]:
     return cpu_ns, wakeup_count
 
 
+def read_peak_memory_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
+
+
 def take_reading(cluster: Cluster) -> Reading:
     for name, process in cluster.processes.items():
         if process.poll() is not None:

@@ -1,5 +1,5 @@
 //! The bodies of the fuzz targets. Each `run_input` panics if it finds a bug, and each
-//! `list_seeds` returns inputs to start from. `docs/relay-simulation.md` says how to run them.
+//! `list_seeds` returns inputs to start from. `docs/testing.md` says how to run them.
 
 mod edits;
 mod group;

@@ -190,6 +190,8 @@ class StateReported(DeviceEvent):
     seq: int
     state: str
     is_repeat: bool
+    blob_id: str | None = None
+    sender_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -212,6 +214,7 @@ class Received(DeviceEvent):
     digest: str
     kind: Literal["blob", "backfill", "duplicate"] = "blob"
     may_be_duplicate: bool = False
+    blob_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -233,6 +236,46 @@ class LossReported(DeviceEvent):
     first_seq: int | None
     last_seq: int | None
     cause: str | None = None
+
+
+@dataclass(frozen=True)
+class DeletionRequested(DeviceEvent):
+    blob_ids: list[str]
+    replacement_key: str | None = None
+    """The submitted blob that replaces them, which is retained."""
+
+
+@dataclass(frozen=True)
+class DeleteCommandSucceeded(DeviceEvent):
+    blob_ids: list[str]
+
+
+@dataclass(frozen=True)
+class DeletionReported(DeviceEvent):
+    """An inbox entry, which takes a `seq` of its sender."""
+
+    cursor: str
+    sender_id: str
+    seq: int
+    blob_ids: list[str]
+    is_replacement: bool
+
+
+@dataclass(frozen=True)
+class ErasureReported(DeviceEvent):
+    """An inbox entry for blobs that were deleted before it was read."""
+
+    cursor: str
+    sender_id: str
+    first_seq: int
+    last_seq: int
+
+
+@dataclass(frozen=True)
+class InboxReread(DeviceEvent):
+    """The blobs whose bytes a read from the start has returned."""
+
+    blob_ids: list[str]
 
 
 @dataclass(frozen=True)

@@ -262,7 +262,71 @@ EXEMPT_HISTORIES: dict[str, Events] = {
     ],
 }
 
+IDENTIFIED_PAIR = [
+    replace(event, blob_id=f"id {event.seq}", sender_id="A")
+    if isinstance(event, e.StateReported)
+    else event
+    for event in PAIR
+]
+FIRST_BLOB, SECOND_BLOB = (replace(receive_blob(seq), blob_id=f"id {seq}") for seq in (1, 2))
+DELETE_FIRST = [
+    *IDENTIFIED_PAIR,
+    e.DeletionRequested("a", ["id 1"]),
+    e.DeleteCommandSucceeded("a", ["id 1"]),
+    e.DeletionReported("a", "deletion", "A", 3, ["id 1"], is_replacement=False),
+    start_session("b"),
+]
+ERASURE = e.ErasureReported("b", "erasure", "A", 1, 1)
+DELETION = e.DeletionReported("b", "deletion", "A", 3, ["id 1"], is_replacement=False)
+REPLACE_FIRST = [
+    *IDENTIFIED_PAIR,
+    submit_blob(3),
+    e.DeletionRequested("a", ["id 1"], "a3"),
+    e.DeviceDestroyed("a"),
+    start_session("b"),
+    ERASURE,
+    SECOND_BLOB,
+    replace(DELETION, seq=4, is_replacement=True),
+]
+"""The replacement was never reported as `sent`."""
+CORRECT_HISTORIES |= {
+    "erasure": [*DELETE_FIRST, ERASURE, SECOND_BLOB, DELETION, e.Synced("b", 2)],
+    "deletion after a read": [*DELETE_FIRST, FIRST_BLOB, SECOND_BLOB, DELETION],
+    "replacement": [*REPLACE_FIRST[:-1], receive_blob(3), REPLACE_FIRST[-1]],
+}
+
 DOCTORED_HISTORIES: list[tuple[str, Events]] = [
+    (
+        "erasure",
+        [
+            *DELETE_FIRST,
+            FIRST_BLOB,
+            replace(ERASURE, first_seq=2, last_seq=2),
+            DELETION,
+            e.DeviceDestroyed("b"),
+        ],
+    ),
+    ("erasure", [*DELETE_FIRST, ERASURE, SECOND_BLOB, replace(DELETION, is_replacement=True)]),
+    ("erasure", [*DELETE_FIRST, ERASURE, SECOND_BLOB, replace(DELETION, sender_id="B")]),
+    ("deletion", [*DELETE_FIRST, ERASURE, SECOND_BLOB]),
+    ("deletion", [*DELETE_FIRST, FIRST_BLOB, SECOND_BLOB, e.Synced("b", 2), DELETION]),
+    ("deletion", [*DELETE_FIRST, DELETION, FIRST_BLOB, SECOND_BLOB]),
+    ("deletion", [*CORRECT_HISTORIES["erasure"], e.InboxReread("b", ["id 1", "id 2"])]),
+    ("completeness", [*DELETE_FIRST, FIRST_BLOB, DELETION]),
+    ("completeness", REPLACE_FIRST),
+    (
+        "loss",
+        [
+            *COMPLETE_PAIR,
+            e.DeletionRequested("a", [], "a2"),
+            *map(e.Pruned, "ab"),
+            *ADD_C,
+            LOSS,
+            e.DeviceDestroyed("c"),
+        ],
+    ),
+    ("exactly_once", [*DELETE_FIRST, ERASURE, SECOND_BLOB, FIRST_BLOB, DELETION]),
+    ("integrity", [*IDENTIFIED_PAIR, WAKE[0], replace(FIRST_BLOB, blob_id="other"), SECOND_BLOB]),
     ("integrity", [*COMPLETE_PAIR, e.Received("b", "cursor", "A", 3, "another digest")]),
     ("integrity", [*COMPLETE_PAIR, e.Received("b", "cursor", "A", 3, "digest a2")]),
     ("integrity", [*COMPLETE_PAIR, receive_blob(1, "a")]),

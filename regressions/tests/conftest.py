@@ -1,3 +1,4 @@
+import contextlib
 import os
 from pathlib import Path
 
@@ -20,7 +21,7 @@ def pytest_collection_modifyitems(config, items):
     for item in items:
         marker = item.get_closest_marker("known_issue")
         if marker and not config.getoption("control"):
-            reason = f"journal/bug-{marker.args[0]}-*.md"
+            reason = f"journal/bugs/bug-{marker.args[0]}-*.md"
             strict = not marker.kwargs.get("is_intermittent")
             item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=strict))
 
@@ -32,6 +33,16 @@ def root(tmp_path):
     yield tmp_path
     for path in sorted(tmp_path.glob("*.log")):
         print(path.name, *path.read_text(errors="replace").splitlines()[-10:], sep="\n  ")
+
+
+@pytest.fixture
+def high_priority():
+    """For a test whose result depends on its link's timing. Its processes inherit the niceness.
+
+    On a saturated machine, the wait for a CPU would otherwise count as a delay of that link.
+    """
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -15)
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@ import subprocess
 import threading
 from collections.abc import Iterator, Sequence
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import Device, Session, create_group
 from harness.faults import SlowLink
@@ -15,13 +16,18 @@ LINK_BYTES_PER_S = 100_000
 SEND_INTERVAL_S = 0.4
 DUE_ROUND_COUNT = 3
 
+pytestmark = pytest.mark.usefixtures("high_priority")
+
 
 @contextlib.contextmanager
 def send_continuously(
-    device: Device, blob_sizes: Sequence[int], should_continue: bool
+    device: Device,
+    blob_sizes: Sequence[int],
+    should_continue: bool,
+    due_round_count: int = DUE_ROUND_COUNT,
 ) -> Iterator[None]:
-    """Has `DUE_ROUND_COUNT` rounds of blobs `sent`, then sends one round per `SEND_INTERVAL_S`."""
-    device.send_blobs([os.urandom(size) for size in list(blob_sizes) * DUE_ROUND_COUNT])
+    """Has `due_round_count` rounds of blobs `sent`, then sends one round per `SEND_INTERVAL_S`."""
+    device.send_blobs([os.urandom(size) for size in list(blob_sizes) * due_round_count])
     session, stop_event = Session(device), threading.Event()
     session.require_event("synced")
 
@@ -54,6 +60,16 @@ def test_recv_ends_once_it_has_the_blobs_that_were_due(root, has_trigger, timeou
         require_condition(lambda: phone.get_status()["inbox"] >= due_count, "due blobs are missing")
 
         wait_until(lambda: process.poll() is not None, timeout_s)
+        assert process.poll() == 0, phone.get_status()
+
+
+def test_recv_ends_behind_a_backlog_that_later_blobs_overtake(root, has_trigger, timeout_s):
+    """The blobs that are due at the end of the drain need about a minute of the link."""
+    laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
+    with send_continuously(laptop, (60_000, 20), has_trigger, due_round_count=32):
+        process = start_command(phone, "recv")
+
+        wait_until(lambda: process.poll() is not None, 2 * timeout_s)
         assert process.poll() == 0, phone.get_status()
 
 

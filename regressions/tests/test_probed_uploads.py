@@ -2,12 +2,15 @@
 
 import time
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group
 from harness.faults import SlowLink
 from harness.processes import SETUP_TIMEOUT_S, require
 
 ROUND_TRIP_S = 2
+
+pytestmark = pytest.mark.usefixtures("high_priority")
 
 
 def test_sync_duration_that_sufficed_still_suffices_after_a_roster_change(root, has_trigger):

@@ -1,18 +1,44 @@
 """The changelog's "Upgrade of the relay", on a cluster that a released program has stored."""
 
 import os
+import re
 import shutil
 import signal
+from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes
 from harness.processes import MIB, SORREL, require_condition, run_command, wait_until
+from harness.services import PushService
+
+CHANGELOG_PATH = Path(__file__).parents[2] / "CHANGELOG.md"
+
+
+def test_changelog_has_the_commands_that_the_test_runs():
+    steps = re.search(
+        r"(?s)### Upgrade of the relay\n.*?\n(1\. .*?)\n\n", CHANGELOG_PATH.read_text()
+    )
+    assert re.findall(r"`sorrel ([^`]+)`", steps[1]) == [
+        "cluster status --wait",
+        "node --config FILE --check",
+        "cluster status --wait",
+        "cluster refresh",
+    ]
 
 
 def test_upgrade_steps_keep_every_stored_blob(root, any_release, timeout_s):
     """The sender is gone, so only the relay has the blobs."""
-    cluster = Cluster(root, options=["--shards", 16], program=any_release).start_all()
-    phone, laptop = create_group(cluster, "phone laptop")
+    cluster = Cluster(root, options=["--shards", 16], program=any_release)
+    push_service = PushService()
+    # Release 0.1.0 has no notifier.
+    notifiers = [] if any_release.parent.name == "0.1.0" else ["notifier"]
+    if notifiers:
+        cluster.add_notifier(push_service.origin)
+    phone, laptop = create_group(cluster.start_all(), "phone laptop")
+    watch, tablet = create_group(cluster, "watch tablet")
+    if notifiers:
+        tablet.run_command("set-push", "--web-push", f"{push_service.origin}/tablet")
+        watch.receive_synced_inbox()
     blobs = [*create_notes(20), os.urandom(MIB), *create_notes(20, "after the addition")]
     phone.send_blobs(blobs[:21])
     cluster.start_processes(*cluster.add_nodes("ab"))
@@ -24,19 +50,28 @@ def test_upgrade_steps_keep_every_stored_blob(root, any_release, timeout_s):
 
     cluster.run_command("status", "--wait")
     expected_values = [cluster.list_node_values(key) for key in ("cell_count", "incarnation")]
-    for name in cluster.nodes + cluster.gateways:
+    for name in cluster.nodes + cluster.gateways + notifiers:
         config = cluster.directory / name / "config.toml"
         run_command(SORREL, name.split("-")[0], "--config", config, "--check")
-    for names in (cluster.gateways, cluster.nodes):
+    for names in (cluster.gateways + notifiers, cluster.nodes):
         cluster.stop_processes(*names, signal_number=signal.SIGTERM)
     cluster.program = SORREL
-    cluster.start_processes(*cluster.nodes, *cluster.gateways)
+    cluster.start_processes(*cluster.nodes, *cluster.gateways, *notifiers)
     cluster.run_command("status", "--wait", f"--timeout={timeout_s}s")
+    for name in cluster.nodes:
+        (cluster.directory / name / "credentials/log-position").unlink()
     cluster.run_command("refresh")
 
     assert [cluster.list_node_values(k) for k in ("cell_count", "incarnation")] == expected_values
     require_condition(lambda: cluster.get_status()["gateways"], "the gateway has not reported")
     assert cluster.run_command("status").stderr == ""
+    # A start without `log-position` is no rollback.
+    cluster.restart_nodes(*cluster.nodes)
+    assert cluster.list_node_values("incarnation") == expected_values[1]
+    # A ticket of the earlier release still wakes its device.
+    push_service.paths.clear()
+    watch.send_blobs([b"note"])
+    assert not notifiers or wait_until(lambda: "/tablet" in push_service.paths, timeout_s)
     # The laptop keeps the URL that it has stored.
     session = Session(laptop)
     assert wait_until(lambda: len(session.list_blobs()) >= len(blobs), timeout_s)

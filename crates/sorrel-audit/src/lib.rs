@@ -60,6 +60,18 @@ pub struct AuditReport {
     pub operator_attacks: BTreeMap<String, f64>,
     /// The same for `record_link_precision`.
     pub record_attacks: BTreeMap<String, f64>,
+    /// Only of a modeled store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub merge_cost: Option<MergeCost>,
+}
+
+/// What the merge schedule costs in a full store.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct MergeCost {
+    /// Bytes that merges write per flushed byte.
+    pub rewrite_count: f64,
+    /// Mean layers of a shard.
+    pub layer_count: f64,
 }
 
 /// Audits the run in `directory`: its `node-*/data` directories, every `*.log` and `*.prom` file,
@@ -183,6 +195,13 @@ impl fmt::Display for AuditReport {
             self.log_id_count,
             self.logged_append_count
         )?;
+        if let Some(cost) = self.merge_cost {
+            writeln!(
+                formatter,
+                "rewrite_count={:.1} layer_count={:.1}",
+                cost.rewrite_count, cost.layer_count
+            )?;
+        }
         for (attacker, attacks) in [
             ("disk", &self.disk_attacks),
             ("operator", &self.operator_attacks),

@@ -316,17 +316,26 @@ fn pairs_mailboxes_by_a_counter_in_their_records() {
     assert!(report.record_attacks["sequence_numbers"] > 0.4, "{report}");
 }
 
+/// Returns options for one node, and no roster changes.
+fn create_aged_options(group_count: u32, daily_blobs: u32, release_after: Duration) -> AgedOptions {
+    AgedOptions {
+        group_count,
+        node_count: 1,
+        layout: 64.try_into().unwrap(),
+        node_shard_count: None,
+        full_mailbox_factor: 0,
+        daily_blobs,
+        yearly_changes: 0.0,
+        release_after,
+        seed: 1,
+    }
+}
+
 #[test]
 fn pairs_mailboxes_by_equal_counts_if_rosters_change_before_any_release() {
     let options = AgedOptions {
-        group_count: 1000,
-        node_count: 1,
-        daily_blobs: 200,
         yearly_changes: 730.0,
-        node_shard_count: 64,
-        full_mailbox_factor: 0,
-        release_after: Duration::from_secs(86_400),
-        seed: 1,
+        ..create_aged_options(1000, 200, Duration::from_secs(86_400))
     };
     let report = audit_model(&options).unwrap();
     let [in_epoch, by_likelihood] =
@@ -337,14 +346,9 @@ fn pairs_mailboxes_by_equal_counts_if_rosters_change_before_any_release() {
 #[test]
 fn real_stores_reveal_nothing_without_credentials() {
     let options = AgedOptions {
-        node_shard_count: 64,
-        full_mailbox_factor: 0,
-        group_count: 100,
         node_count: 2,
-        daily_blobs: 20_000,
         yearly_changes: 200_000.0,
-        release_after: Duration::from_secs(25),
-        seed: 1,
+        ..create_aged_options(100, 20_000, Duration::from_secs(25))
     };
     let directory = tempfile::tempdir().unwrap();
     build_stores(&options, directory.path()).unwrap();
@@ -367,16 +371,7 @@ fn real_stores_reveal_nothing_without_credentials() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn node_credentials_pair_at_most_5_percent_of_the_mailboxes() {
-    let options = AgedOptions {
-        node_shard_count: 64,
-        full_mailbox_factor: 0,
-        group_count: 100,
-        node_count: 1,
-        daily_blobs: 20_000,
-        yearly_changes: 0.0,
-        release_after: Duration::from_secs(25),
-        seed: 1,
-    };
+    let options = create_aged_options(100, 20_000, Duration::from_secs(25));
     let directory = tempfile::tempdir().unwrap();
     build_stores(&options, directory.path()).unwrap();
 
@@ -392,14 +387,8 @@ fn node_credentials_pair_at_most_5_percent_of_the_mailboxes() {
 fn further_replicas_reveal_little_more_than_one() {
     let [one, three] = [1, 3].map(|node_count| {
         let options = AgedOptions {
-            node_shard_count: 64,
-            full_mailbox_factor: 0,
-            group_count: 1000,
             node_count,
-            daily_blobs: 200,
-            yearly_changes: 0.0,
-            release_after: Duration::from_secs(86_400),
-            seed: 1,
+            ..create_aged_options(1000, 200, Duration::from_secs(86_400))
         };
         audit_model(&options).unwrap().operator_attacks["counts_by_likelihood"]
     });
@@ -415,16 +404,7 @@ fn refuses_a_run_without_stored_cells() {
             .to_string()
             .contains("ground truth")
     );
-    let options = AgedOptions {
-        node_shard_count: 64,
-        full_mailbox_factor: 0,
-        group_count: 1,
-        node_count: 1,
-        daily_blobs: 1,
-        yearly_changes: 0.0,
-        release_after: Duration::from_secs(1),
-        seed: 1,
-    };
+    let options = create_aged_options(1, 1, Duration::from_secs(1));
     build_stores(&options, directory.path()).unwrap();
     assert!(
         audit_directory(directory.path())

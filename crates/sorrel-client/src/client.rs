@@ -3,6 +3,8 @@
 mod archives;
 mod blob_selector;
 mod deleting;
+#[cfg(not(target_family = "wasm"))]
+mod directory_export;
 mod membership;
 mod pruning;
 mod push;
@@ -26,6 +28,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 pub use self::archives::{Archive, SegmentReader, generate_recovery_key};
 pub use self::blob_selector::BlobSelector;
 pub(crate) use self::blob_selector::ReceiptSenders;
+#[cfg(not(target_family = "wasm"))]
+pub use self::directory_export::{ExportError, ExportSummary};
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;
@@ -231,6 +235,12 @@ impl Client {
         limit: usize,
     ) -> Result<Vec<OwnBlob>, ClientError> {
         self.read_device(move |device| Ok(device.read_own_blobs(after, limit)?))
+            .await
+    }
+
+    /// Counts the own blobs that [`Self::read_own_blobs`] omits because they are pruned.
+    pub async fn count_pruned_own_blobs(&self) -> Result<u64, ClientError> {
+        self.read_device(|device| Ok(device.count_pruned_own_blobs()?))
             .await
     }
 

@@ -45,6 +45,8 @@ pub use client::{
     Archive, BlobSelector, Client, ClientOptions, PendingSend, SegmentReader, SyncOutcome,
     generate_recovery_key,
 };
+#[cfg(not(target_family = "wasm"))]
+pub use client::{ExportError, ExportSummary};
 pub use driver::{ConnectionError, ConnectionState, CreditError, CreditSource, Driver};
 pub use error::{ClientError, ErrorKind};
 pub use events::{ClientEvent, EventStream, EventStreamError};

@@ -30,14 +30,20 @@ impl fmt::Display for ClusterStatus {
         if let Some(spread) = self.map_spread.filter(|_| self.pod_count > 1) {
             write!(
                 formatter,
-                "\n{} nodes in {} pods, the fullest with {:.2} times the mean number of shards\nmap version {} reached {} nodes in {} ms",
+                "\n{} nodes in {} pods, the fullest with {:.2} times the mean number of shards",
                 self.nodes.len(),
                 self.pod_count,
                 self.max_shard_ratio,
-                spread.version.0,
-                spread.node_count,
-                spread.duration_ms
             )?;
+            let (version, node_count) = (spread.version.0, spread.node_count);
+            write!(
+                formatter,
+                "\nmap version {version} reached {node_count} nodes"
+            )?;
+            // Nodes that have started with this map have no arrival time.
+            if spread.duration_ms > 0 {
+                write!(formatter, " in {} ms", spread.duration_ms)?;
+            }
         }
         let is_long = self.nodes.len() > MAX_LISTED_COUNT;
         let nodes = self

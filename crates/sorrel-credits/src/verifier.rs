@@ -1,7 +1,7 @@
 //! The gateway's check of a token: RFC 9578, section 6.4.
 //!
 //! It is an ordinary RSASSA-PSS signature. AWS-LC verifies one several times faster than the
-//! library that issues it (`journal/budgets.md`).
+//! library that issues it (`journal/decisions/budgets.md`).
 
 use aws_lc_rs::digest::{SHA256, digest};
 use aws_lc_rs::signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384};

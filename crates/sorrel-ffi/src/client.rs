@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobId, BlobSelector, BlobState, Cursor, DeviceId, InboxEntry, LinkCode, OwnBlob, RecordId,
-    RelayUrl, SendOptions, SendReceipt,
+    BlobId, BlobSelector, BlobState, ClientError, Cursor, DeviceId, InboxEntry, LinkCode, OwnBlob,
+    RecordId, RelayUrl, SendOptions, SendReceipt,
 };
 
 use crate::archive::{ArchiveSegment, ArchiveSource, parse_key};
@@ -46,10 +46,10 @@ impl Client {
         config: DeviceConfig,
         options: Option<ClientOptions>,
     ) -> Result<Self, SorrelError> {
-        let credit_source = find_credit_source(options.as_ref());
-        let options = convert_options(options)?;
-        let client = sorrel_client::Client::create(directory, &relay_url, config.into(), options);
-        Ok(Self(run_call(client).await?, credit_source))
+        Self::start(options, |options| {
+            sorrel_client::Client::create(directory, &relay_url, config.into(), options)
+        })
+        .await
     }
 
     /// Creates a device and a new group in `directory`, with the blobs of an archive in its inbox. It checks
@@ -62,16 +62,13 @@ impl Client {
         source: ArchiveSource,
         options: Option<ClientOptions>,
     ) -> Result<Self, SorrelError> {
-        let credit_source = find_credit_source(options.as_ref());
-        let (options, archive) = (convert_options(options)?, source.list_segments()?);
-        let client = sorrel_client::Client::create_from_archive(
-            directory,
-            &relay_url,
-            config.into(),
-            options,
-            archive,
-        );
-        Ok(Self(run_call(client).await?, credit_source))
+        let (config, archive) = (config.into(), source.list_segments()?);
+        Self::start(options, |options| {
+            sorrel_client::Client::create_from_archive(
+                directory, &relay_url, config, options, archive,
+            )
+        })
+        .await
     }
 
     /// Returns the next segment of the archive, or none if `after` covers everything. Store the segment, then
@@ -97,10 +94,10 @@ impl Client {
         config: DeviceConfig,
         options: Option<ClientOptions>,
     ) -> Result<Self, SorrelError> {
-        let credit_source = find_credit_source(options.as_ref());
-        let options = convert_options(options)?;
-        let client = sorrel_client::Client::link(directory, &relay_url, config.into(), options);
-        Ok(Self(run_call(client).await?, credit_source))
+        Self::start(options, |options| {
+            sorrel_client::Client::link(directory, &relay_url, config.into(), options)
+        })
+        .await
     }
 
     /// Opens the device in `directory` and resumes its outbox. Other processes may have it open.
@@ -109,9 +106,10 @@ impl Client {
         directory: String,
         options: Option<ClientOptions>,
     ) -> Result<Self, SorrelError> {
-        let credit_source = find_credit_source(options.as_ref());
-        let client = sorrel_client::Client::open(directory, convert_options(options)?);
-        Ok(Self(run_call(client).await?, credit_source))
+        Self::start(options, |options| {
+            sorrel_client::Client::open(directory, options)
+        })
+        .await
     }
 
     /// Returns this device's ID. It changes with the event `Restored`.
@@ -252,6 +250,11 @@ impl Client {
         Ok(run_call(self.0.read_own_blobs(after, limit as usize)).await?)
     }
 
+    /// Counts the own blobs that `read_own_blobs` omits because they are pruned.
+    pub async fn count_pruned_own_blobs(&self) -> Result<u64, SorrelError> {
+        Ok(run_call(self.0.count_pruned_own_blobs()).await?)
+    }
+
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, SorrelError> {
         Ok(run_call(self.0.get_status()).await?.into())
@@ -336,6 +339,16 @@ impl Client {
     /// task. An offline client connects for the duration of the call.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, SorrelError> {
         Ok(run_timed_call(self.0.sync_once(time_limit)).await?.into())
+    }
+
+    /// Like `sync_once`, but it waits for silent members until `time_limit`.
+    pub async fn sync_until_complete(
+        &self,
+        time_limit: Duration,
+    ) -> Result<SyncOutcome, SorrelError> {
+        Ok(run_timed_call(self.0.sync_until_complete(time_limit))
+            .await?
+            .into())
     }
 
     /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.
@@ -456,6 +469,15 @@ impl Client {
 }
 
 impl Client {
+    async fn start<Startup: Future<Output = Result<sorrel_client::Client, ClientError>>>(
+        options: Option<ClientOptions>,
+        start_client: impl FnOnce(sorrel_client::ClientOptions) -> Startup,
+    ) -> Result<Self, SorrelError> {
+        let credit_source = find_credit_source(options.as_ref());
+        let startup = start_client(convert_options(options)?);
+        Ok(Self(run_call(startup).await?, credit_source))
+    }
+
     fn limit_time(&self, time_limit: Option<Duration>) -> sorrel_client::Client {
         time_limit.map_or_else(|| self.0.clone(), |limit| self.0.with_time_limit(limit))
     }

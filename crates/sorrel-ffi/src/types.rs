@@ -1,5 +1,4 @@
-//! Values that cross the boundary. A `remote` definition exports the Rust client's own type, and
-//! stops compiling when that type changes.
+//! Values that cross the boundary. A `remote` definition exports the Rust client's own type.
 
 use std::collections::HashMap;
 use std::fmt::Display;
@@ -31,6 +30,17 @@ export_as_string!(DeviceId, "device_id");
 export_as_string!(LinkCode, "link_code");
 export_as_string!(RecordId, "id");
 export_as_string!(RelayUrl, "relay_url");
+
+sorrel_sync::define_blob_id!(uniffi::remote(Record));
+sorrel_sync::define_blob_state!(uniffi::remote(Enum));
+sorrel_sync::define_inbox_content!(uniffi::remote(Enum));
+sorrel_sync::define_inbox_entry!(uniffi::remote(Record));
+sorrel_sync::define_loss_cause!(uniffi::remote(Enum));
+sorrel_sync::define_member_status!(uniffi::remote(Record));
+sorrel_sync::define_own_blob!(uniffi::remote(Record));
+sorrel_sync::define_requested_change!(uniffi::remote(Record));
+sorrel_sync::define_send_receipt!(uniffi::remote(Record));
+sorrel_sync::define_wait_cause!(uniffi::remote(Enum));
 
 fn parse_argument<T: FromStr<Err: Display>>(parameter: &str, text: &str) -> Result<T, SorrelError> {
     (text.parse()).map_err(|cause| SorrelError::from_invalid_argument(parameter, cause))
@@ -75,17 +85,6 @@ pub struct SendResults {
     pub errors: HashMap<u32, SorrelError>,
 }
 
-/// How far a blob of this device has come.
-#[uniffi::remote(Enum)]
-pub enum BlobState {
-    /// Durable in the outbox.
-    Queued,
-    /// Every recipient's copy of it, and of all earlier blobs, is confirmed by the relay or acknowledged.
-    Sent,
-    /// Every member has acknowledged it. It is `Sent` again while a new member has not.
-    Delivered,
-}
-
 /// The limit at which the relay refused a copy.
 #[uniffi::remote(Enum)]
 pub enum RefusalReason {
@@ -95,123 +94,6 @@ pub enum RefusalReason {
     AddressLimit,
     /// The relay requires credits, and the credit source has given none.
     NoCredit,
-}
-
-/// The result of a send.
-#[uniffi::remote(Record)]
-pub struct SendReceipt {
-    /// Names the blob on every member.
-    pub id: RecordId,
-    /// This device's ID at the time of the send.
-    pub sender: DeviceId,
-    pub seq: u64,
-    pub state: BlobState,
-    /// The key was used before, and nothing new was sent.
-    pub is_repeat: bool,
-}
-
-/// One entry of the inbox.
-#[uniffi::remote(Record)]
-pub struct InboxEntry {
-    /// Pass it to `read_inbox` to continue after this entry.
-    pub cursor: Cursor,
-    pub content: InboxContent,
-}
-
-/// What an inbox entry says. `seq` counts the blobs of `sender` from 1, and `id` names a blob on every member.
-#[uniffi::remote(Enum)]
-pub enum InboxContent {
-    /// A blob from another device, in its sender's order.
-    Blob {
-        id: RecordId,
-        sender: DeviceId,
-        seq: u64,
-        data: Bytes,
-    },
-    /// Blobs that only silent members may have. Each follows as a `Backfill`, or in a `Lost` entry.
-    Deferred {
-        sender: DeviceId,
-        first_seq: u64,
-        last_seq: u64,
-    },
-    /// A blob that was reported as deferred or lost. It may follow later blobs of its sender. With
-    /// `may_be_duplicate`, the app may have read it under release 0.1.0.
-    Backfill {
-        id: RecordId,
-        sender: DeviceId,
-        seq: u64,
-        data: Bytes,
-        may_be_duplicate: bool,
-    },
-    /// A restored sender has repeated the idempotency key and the bytes of the blob `first`.
-    Duplicate {
-        id: RecordId,
-        sender: DeviceId,
-        seq: u64,
-        data: Bytes,
-        first: BlobId,
-    },
-    /// Blobs that were deleted before the app read their entries. A `Deletion` lists each.
-    Erased {
-        sender: DeviceId,
-        first_seq: u64,
-        last_seq: u64,
-    },
-    /// The app of `sender`, which may be this device, has deleted or replaced the blobs `ids`.
-    Deletion {
-        sender: DeviceId,
-        seq: u64,
-        ids: Vec<RecordId>,
-        is_replacement: bool,
-    },
-    /// Blobs that every member has said it lacks.
-    Lost {
-        sender: DeviceId,
-        first_seq: u64,
-        last_seq: u64,
-    },
-    /// An unknown number of blobs is missing, possibly none.
-    LostHistory { cause: LossCause },
-}
-
-/// Why the device cannot prove that its inbox is complete.
-#[uniffi::remote(Enum)]
-pub enum LossCause {
-    /// A release before 0.4.0 has stored the entry.
-    Unrecorded,
-    RelayDataLoss,
-    /// No member is left that knows the last blob of every sender.
-    NoMemberWithHeads,
-    /// A sender of lost blobs was restored or cloned.
-    ForkedSender,
-    /// The directory is a copy, and no member can say what its original has sent or received.
-    CopiedDirectory,
-    /// Release 0.1.0 has omitted blobs.
-    Import,
-    /// The group was restored from an archive, whose newest segments may be missing.
-    Archive,
-}
-
-/// A member, and this device's blobs by their state for that member.
-#[uniffi::remote(Record)]
-pub struct MemberStatus {
-    pub device_id: DeviceId,
-    /// It may contain control characters.
-    pub name: String,
-    pub queued_count: u64,
-    pub sent_count: u64,
-    pub delivered_count: u64,
-    /// Why the relay refused its queued copies or, if it has none, a roster change or acknowledgment.
-    pub refusal: Option<RefusalReason>,
-    pub may_change_roster: bool,
-    /// The member of which it is a restored backup or a clone.
-    pub previous_id: Option<DeviceId>,
-    /// Blobs of any sender that this device has and the member has not received.
-    pub unacknowledged_count: u64,
-    /// It lacks own blobs from before it joined that did not fit its mailbox, and must request them from a holder.
-    pub has_deferred_history: bool,
-    /// When this device last read a message from it. Absent for this device, and before the first message.
-    pub last_seen: Option<SystemTime>,
 }
 
 /// The group, and this device's blobs by state.
@@ -241,29 +123,6 @@ pub struct Status {
     pub pruned_cursor: Option<Cursor>,
     /// Those of them that `members` does not show yet, in order.
     pub queued_changes: Vec<RequestedChange>,
-}
-
-/// Why a device waits for its silent members.
-#[uniffi::remote(Enum)]
-pub enum WaitCause {
-    /// No member has told this new or restored device of the group's history.
-    History,
-    /// The relay has lost data. No blob becomes sent meanwhile.
-    RelayDataLoss,
-    /// The directory is from release 0.1.0, and no member has confirmed that it is current.
-    Upgrade,
-    /// The device has discarded parts of one sender's blobs, which exceeded its limit.
-    DiscardedFragments,
-    /// The directory is a copy, and its group has no room for it beside its original.
-    FullGroup,
-}
-
-/// A roster change that the app has requested. A departure names this device.
-#[uniffi::remote(Record)]
-pub struct RequestedChange {
-    pub device_id: DeviceId,
-    pub is_addition: bool,
-    pub is_forced: bool,
 }
 
 /// A roster change that was not made.
@@ -302,20 +161,4 @@ impl From<sorrel_client::Status> for Status {
             queued_changes: status.queued_changes,
         }
     }
-}
-
-/// Names a blob that this device sent.
-#[uniffi::remote(Record)]
-pub struct BlobId {
-    pub sender: DeviceId,
-    pub seq: u64,
-}
-
-/// A blob that this device sent.
-#[uniffi::remote(Record)]
-pub struct OwnBlob {
-    pub id: RecordId,
-    pub sender: DeviceId,
-    pub seq: u64,
-    pub data: Bytes,
 }

@@ -27,17 +27,31 @@ const IDLE_SHARE: f64 = 1.0 / 8.0;
 /// The least rate, as a share of the maximum. Devices can connect even to overloaded nodes.
 const MIN_SHARE: f64 = 1.0 / 100.0;
 
+/// Replaces it while congestion is severe. Hundreds of gateways would otherwise admit a whole storm.
+const SEVERE_SHARE: f64 = 1.0 / 1000.0;
+
 /// With any maximum, so that no wait for a slot outlasts a device's connect timeout.
 const LEAST_PER_S: f64 = 1.0;
 
 /// The weight of one interval in the mean rate, which thus covers about 5 s.
 const MEAN_WEIGHT: f64 = 0.05;
 
+/// What one answer says about the load of the nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Congestion {
+    None,
+    Moderate,
+    /// More devices would make the requests of the admitted ones fail.
+    Severe,
+}
+
 /// The first answers to one kind of request since the gateway started.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct AnswerCounts {
     pub answered_count: u64,
+    /// It includes `severe_count`.
     pub congested_count: u64,
+    pub severe_count: u64,
 }
 
 /// For subscriptions and for low-volume writes. A sum would hide the rarer kind.
@@ -72,15 +86,19 @@ impl AdmissionRate {
 
     pub fn record_interval(&mut self, totals: AnswerTotals, has_waiting_connections: bool) {
         let previous_totals = std::mem::replace(&mut self.previous_totals, totals);
-        let (mut has_answers, mut is_congested) = (false, false);
+        let (mut has_answers, mut is_congested, mut is_severe) = (false, false, false);
         for (total, previous) in std::iter::zip(totals, previous_totals) {
             let answered_count = total.answered_count - previous.answered_count;
-            let congested_count = total.congested_count - previous.congested_count;
+            let is_frequent = |count: u64| {
+                count >= MIN_CONGESTED_COUNT
+                    && count as f64 > answered_count as f64 * CONGESTED_SHARE
+            };
             has_answers |= answered_count > 0;
-            is_congested |= congested_count >= MIN_CONGESTED_COUNT
-                && congested_count as f64 > answered_count as f64 * CONGESTED_SHARE;
+            is_congested |= is_frequent(total.congested_count - previous.congested_count);
+            is_severe |= is_frequent(total.severe_count - previous.severe_count);
         }
         let goal_share = match (is_congested, has_waiting_connections && has_answers) {
+            _ if is_severe => SEVERE_SHARE,
             (true, _) => MIN_SHARE,
             (false, true) => 1.0,
             (false, false) => IDLE_SHARE,
@@ -117,6 +135,21 @@ mod tests {
         assert_eq!(run_intervals(rate, [(0, 0), (0, 0)], true), 250.0);
         assert_eq!(run_intervals(rate, [(100, 10), (3, 3)], true), 2_000.0);
         assert_eq!(run_intervals(rate, [(100, 0), (100, 0)], false), 250.0);
+    }
+
+    #[test]
+    fn falls_further_while_congestion_is_severe() {
+        let rate = &mut AdmissionRate::new(2_000.0);
+        for count in (0..40).map(|index| 100 * index) {
+            let counts = AnswerCounts {
+                answered_count: count,
+                congested_count: count,
+                severe_count: count / 2,
+            };
+            rate.record_interval([counts; 2], true);
+        }
+        assert_eq!(rate.get_per_s(), 2.0);
+        assert_eq!(run_intervals(rate, [(10, 10), (10, 10)], true), 20.0);
     }
 
     #[test]

@@ -2,17 +2,24 @@
 //!
 //! The [write window](crate::write_window) lets the nodes' queue grow to 60 ms, which keeps them busy
 //! but is several times the latency of a quiet relay. This one keeps the latency near its usual value,
-//! and only heavy senders wait for it (`journal/busy-neighbors.md`).
+//! and only heavy senders wait for it (`journal/measurements/busy-neighbors.md`).
 
 use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
-/// The limit applies for this long after a write of a light sender. Otherwise nobody gains by it.
-const PROTECTION_PERIOD: Duration = Duration::from_secs(5);
+/// The limit applies until light senders have been silent for this many of their mean gaps, within these
+/// bounds. Otherwise nobody gains by it.
+const PROTECTED_GAP_COUNT: u32 = 16;
+const MIN_PROTECTION_PERIOD: Duration = Duration::from_millis(200);
+const MAX_PROTECTION_PERIOD: Duration = Duration::from_secs(5);
 
 /// An interval is congested if its mean latency is this many times the usual one.
 const CONGESTED_LATENCY_FACTOR: f64 = 1.3;
+
+/// A loaded node lengthens its ticks until a write takes this long. That is no queue, and a lower limit
+/// would only slow the heavy senders.
+const MIN_USUAL_LATENCY_S: f64 = 0.012;
 
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.1;
@@ -30,6 +37,9 @@ pub(crate) struct BulkWindow {
     other_open_bytes: usize,
     limit_bytes: usize,
     min_limit_bytes: usize,
+    light_write_at: Instant,
+    /// A moving sum of the last [`PROTECTED_GAP_COUNT`] gaps between the writes of light senders.
+    gap_sum: Duration,
     protected_until: Instant,
     /// The mean latency of the intervals in which the window was never full.
     usual_latency_s: Option<f64>,
@@ -51,6 +61,8 @@ impl BulkWindow {
             other_open_bytes: 0,
             limit_bytes: min_limit_bytes,
             min_limit_bytes,
+            light_write_at: now,
+            gap_sum: Duration::ZERO,
             protected_until: now,
             usual_latency_s: None,
             interval: Interval::start(now),
@@ -63,7 +75,10 @@ impl BulkWindow {
 
     /// Records that a light sender has a write.
     pub fn start_protection(&mut self, now: Instant) {
-        self.protected_until = now + PROTECTION_PERIOD;
+        let gap = now - std::mem::replace(&mut self.light_write_at, now);
+        self.gap_sum =
+            MAX_PROTECTION_PERIOD.min(self.gap_sum - self.gap_sum / PROTECTED_GAP_COUNT + gap);
+        self.protected_until = now + self.gap_sum.max(MIN_PROTECTION_PERIOD);
     }
 
     pub fn add_write(&mut self, write_bytes: usize, is_bulk: bool) {
@@ -99,7 +114,7 @@ impl BulkWindow {
         } else if !interval.was_full {
             *usual_s += (latency_s - *usual_s) * RISE_WEIGHT;
             1.0
-        } else if latency_s < *usual_s * CONGESTED_LATENCY_FACTOR {
+        } else if latency_s < usual_s.max(MIN_USUAL_LATENCY_S) * CONGESTED_LATENCY_FACTOR {
             INCREASE_FACTOR
         } else {
             DECREASE_FACTOR
@@ -129,6 +144,26 @@ impl Interval {
             answered_count: 0,
             latency_sum: Duration::ZERO,
             was_full: false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn protection_ends_sooner_after_denser_light_writes() {
+        for (gap_ms, expected_ms) in [(1, 200), (100, 1_600), (3_000, 5_000)] {
+            let mut now = Instant::now();
+            let mut window = BulkWindow::new(1, now);
+            window.add_write(1, true);
+            for _ in 0..200 {
+                now += Duration::from_millis(gap_ms);
+                window.start_protection(now);
+            }
+            let is_full = |offset_ms| window.is_full(now + Duration::from_millis(offset_ms));
+            assert!(is_full(expected_ms - 10) && !is_full(expected_ms + 10));
         }
     }
 }

@@ -55,12 +55,12 @@ pub struct GatewayConfig {
     /// Whether every connection starts with a PROXY protocol header, version 1 or 2. Off by
     /// default, because a client that can connect directly could forge its address. Turn it on
     /// behind a load balancer, or all clients share one per-address limit
-    /// (`journal/gateway-failover-and-admission.md`).
+    /// (`journal/decisions/gateway-failover-and-admission.md`).
     #[serde(default)]
     pub proxy_protocol: bool,
     /// The file of `sorrel issuer`. With it, writes need credits instead of `limits.address_bytes`. Off
     /// by default, because the app needs a backend that issues them. Turn it on to limit each user,
-    /// wherever they connect from (`journal/budgets.md`).
+    /// wherever they connect from (`journal/decisions/budgets.md`).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credits_file: Option<PathBuf>,
     /// The contents of `credits_file`.

@@ -6,7 +6,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::admission_rate::AnswerCounts;
+use crate::admission_rate::{AnswerCounts, Congestion};
 
 /// A counter with a `reason` label.
 #[derive(Default)]
@@ -17,6 +17,7 @@ pub struct ReasonCounter(Family<[(&'static str, &'static str); 1], Counter>);
 pub struct AnswerCounter {
     answered: Counter,
     congested: Counter,
+    severe: Counter,
 }
 
 /// The help texts in [`Self::build_registry`] describe the fields.
@@ -55,6 +56,7 @@ pub struct Metrics {
     pub isolated: Gauge,
     pub node_suspicions: Counter,
     pub slow_nodes: Counter,
+    pub link_backlogs: Counter,
     pub notifier_links: Gauge,
     pub notifier_requests: Counter,
     pub failed_notifier_requests: Counter,
@@ -81,10 +83,13 @@ impl ReasonCounter {
 }
 
 impl AnswerCounter {
-    pub fn record_answer(&self, is_congested: bool) {
+    pub(crate) fn record_answer(&self, congestion: Congestion) {
         self.answered.inc();
-        if is_congested {
+        if congestion != Congestion::None {
             self.congested.inc();
+        }
+        if congestion == Congestion::Severe {
+            self.severe.inc();
         }
     }
 
@@ -92,6 +97,7 @@ impl AnswerCounter {
         AnswerCounts {
             answered_count: self.answered.get(),
             congested_count: self.congested.get(),
+            severe_count: self.severe.get(),
         }
     }
 
@@ -160,6 +166,7 @@ impl Metrics {
             isolated: Gauge::default(),
             node_suspicions: Counter::default(),
             slow_nodes: Counter::default(),
+            link_backlogs: Counter::default(),
             notifier_links: Gauge::default(),
             notifier_requests: Counter::default(),
             failed_notifier_requests: Counter::default(),
@@ -209,6 +216,7 @@ impl Metrics {
             isolated: "1 while no node that the gateway reaches can serve a mailbox",
             node_suspicions: "Times that a node link went silent",
             slow_nodes: "Times that a node was avoided for its round trip",
+            link_backlogs: "Times that a node fell behind in reading a link, so that unread writes were limited",
             notifier_links: "Open links to the notifier, one per worker thread",
             notifier_requests: "Requests for the notifier, wills included",
             failed_notifier_requests: "Those of devices that ended as unavailable",

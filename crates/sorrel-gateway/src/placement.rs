@@ -2,7 +2,7 @@
 //!
 //! Each worker that has traffic pays for its own ticks and sends its own packets to every node. So
 //! connections fill the first worker, and reach the next only when that one is busy
-//! (`journal/one-tick.md`).
+//! (`journal/decisions/one-tick.md`).
 
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -2,7 +2,7 @@
 //! recent one, to find nodes that answer but are much slower than the rest.
 //!
 //! A majority hides a slow replica, but nothing hides a slow coordinator. Pings find one without
-//! delaying a write, and also cover the nodes that get no writes (`journal/scale-run.md`).
+//! delaying a write, and also cover the nodes that get no writes (`journal/measurements/scale-run.md`).
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -49,6 +49,12 @@ impl RoundTrip {
         };
         self.unanswered_pings.is_empty()
             && (self.last_ping_at).is_none_or(|last_ping_at| now >= last_ping_at + interval)
+    }
+
+    /// Returns for how long a ping has waited beyond the distance. It waits behind the earlier writes.
+    pub fn measure_backlog(&self, now: Instant) -> Duration {
+        let age = self.unanswered_pings.front().map(|sent_at| now - *sent_at);
+        age.unwrap_or_default().saturating_sub(self.get_distance())
     }
 
     pub fn is_unmeasured(&self) -> bool {

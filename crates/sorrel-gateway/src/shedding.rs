@@ -1,7 +1,7 @@
 //! Closes some connections while a restarted gateway has too few, so that devices reach that one.
 //!
 //! Connections last for hours. Without this, a rolling restart would leave the first gateway with
-//! twice its share and the last with none (`journal/idle-connections.md`).
+//! twice its share and the last with none (`journal/decisions/idle-connections.md`).
 
 use std::collections::VecDeque;
 use std::sync::Arc;

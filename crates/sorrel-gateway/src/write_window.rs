@@ -28,6 +28,10 @@ const LOWERED_LATENCY_SHARE: f64 = 0.75;
 const MAX_INEFFECTIVE_DECREASE_COUNT: u32 = 3;
 const MAX_LATENCY_OFFSET: Duration = Duration::from_secs(2);
 
+/// Replaces it while the links are full. This window then holds the writes back before those do, so that
+/// writes keep their nodes. A lower one would halve the throughput of a network that is merely slow.
+const MAX_QUEUED_LATENCY_OFFSET: Duration = Duration::from_millis(350);
+
 /// Per uncongested interval.
 const LATENCY_OFFSET_DECAY_FACTOR: f64 = 0.99;
 
@@ -98,6 +102,11 @@ impl WriteWindow {
     /// Records that a node has shed a write.
     pub fn record_overload(&mut self, now: Instant) {
         self.count_answer(true, now);
+    }
+
+    /// Records that the links are full, which shows that a queue of writes causes the latency.
+    pub fn record_queue(&mut self) {
+        self.latency_offset = self.latency_offset.min(MAX_QUEUED_LATENCY_OFFSET);
     }
 
     /// Updates the limit if an interval has ended.

@@ -1,6 +1,6 @@
 //! The root keys of a relay, by which a device recognizes the relay's later URLs.
 //!
-//! A root key signs nothing else, so it can stay offline (`journal/root-rotation.md`).
+//! A root key signs nothing else, so it can stay offline (`journal/decisions/root-rotation.md`).
 
 use data_encoding::BASE64URL_NOPAD;
 use sorrel_wire::codec;

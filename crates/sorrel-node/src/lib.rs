@@ -1,14 +1,13 @@
 //! The node process: drives a [`Node`](sorrel_relay::Node) with sockets, a disk and a clock.
 //!
-//! One thread owns the node, its store and the sockets of its links. A Tokio runtime on the calling
-//! thread has the handshakes, the control plane and the metrics.
+//! One thread owns the node and its store, and serves the links too unless it is busy. A Tokio runtime
+//! on the calling thread has the handshakes, the control plane and the metrics.
 
 mod acceptor;
 mod directory_watch;
 mod disk_monitor;
 mod driver;
 mod error;
-mod gateway_link;
 mod links;
 mod metrics;
 mod peer_links;

@@ -68,10 +68,13 @@ impl Collector for StatusCollector {
         let control_gauges = list_control_gauges(self.control.get_role());
         let uptime_s = self.started_at.elapsed().as_secs();
         let uptime = ("uptime_seconds", "Time since the process started", uptime_s);
+        let timings = self.timings.lock_timings().clone();
+        let help = "Threads that serve links because the node's thread is busy";
+        let link_threads = ("link_threads", help, timings.link_thread_count.into());
         for (name, help, value) in list_gauges(&status)
             .into_iter()
             .chain(control_gauges)
-            .chain([uptime])
+            .chain([uptime, link_threads])
         {
             let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
@@ -85,7 +88,6 @@ impl Collector for StatusCollector {
                 counter.metric_type(),
             )?)?;
         }
-        let timings = self.timings.lock_timings().clone();
         encode_timings(&timings, &mut encoder)?;
         encode_write_timings(&status.write_timings, &mut encoder)
     }

@@ -3,18 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sorrel_net::event_loop::QueueSender;
+use sorrel_net::event_loop::{EventLoop, QueueSender};
 use sorrel_net::link::{Link, LinkConnector, LinkError, LinkSocket};
 use sorrel_wire::frame::NodeId;
 use tokio::task::JoinSet;
 
 use super::driver::Command;
-use super::links::{LinkIndex, Links, Remote};
+use super::links::{LinkCommand, LinkGroup, LinkId, PeerCodec};
 use sorrel_relay::Input;
 use sorrel_relay::message::PeerMessage;
-
-/// Messages for a peer that reads too slowly are dropped beyond this. Anti-entropy repairs it.
-const SEND_QUEUE_BYTES: usize = 16 << 20;
 
 /// A link that receives nothing for this long closes. Neighbors send heartbeats far more often.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -29,13 +26,15 @@ pub enum LinkEvent {
 }
 
 struct OpenLink {
-    index: LinkIndex,
+    link_id: LinkId,
     is_dialed: bool,
     opened_at: Duration,
     received_at: Duration,
 }
 
 pub struct PeerLinks {
+    pub group: LinkGroup<PeerCodec>,
+    opened_count: usize,
     own_id: NodeId,
     connector: LinkConnector,
     runtime: tokio::runtime::Handle,
@@ -48,6 +47,8 @@ impl PeerLinks {
     /// Handshakes run on the current runtime.
     pub fn new(own_id: NodeId, connector: LinkConnector, commands: QueueSender<Command>) -> Self {
         Self {
+            group: LinkGroup::default(),
+            opened_count: 0,
             own_id,
             connector,
             runtime: tokio::runtime::Handle::current(),
@@ -60,7 +61,7 @@ impl PeerLinks {
     /// Returns what the node must know about `event`.
     pub fn handle_event(
         &mut self,
-        links: &mut Links,
+        event_loop: &EventLoop,
         now: Duration,
         node_id: NodeId,
         event: LinkEvent,
@@ -81,12 +82,13 @@ impl PeerLinks {
         if is_redundant || node_id == self.own_id {
             return None;
         }
-        self.disconnect(links, node_id);
-        let Ok(index) = links.add_link(socket, Remote::Peer(node_id)) else {
-            return Some(Input::PeerDisconnected(node_id));
-        };
+        self.disconnect(event_loop, node_id);
+        let link_id = LinkId::from_peer(self.opened_count);
+        self.opened_count += 1;
+        let command = LinkCommand::Open(link_id, Box::new((socket, PeerCodec(node_id))));
+        self.group.apply_command(event_loop, command);
         let link = OpenLink {
-            index,
+            link_id,
             is_dialed,
             opened_at: now,
             received_at: now,
@@ -95,9 +97,9 @@ impl PeerLinks {
         Some(Input::PeerConnected(node_id))
     }
 
-    /// Returns false if the peer has no link any more.
-    pub fn record_input(&mut self, node_id: NodeId, now: Duration) -> bool {
-        let link = self.open_links.get_mut(&node_id);
+    /// Returns false if the link has been closed or replaced.
+    pub fn record_input(&mut self, node_id: NodeId, link_id: LinkId, now: Duration) -> bool {
+        let link = (self.open_links.get_mut(&node_id)).filter(|link| link.link_id == link_id);
         link.map(|link| link.received_at = now).is_some()
     }
 
@@ -108,17 +110,10 @@ impl PeerLinks {
     }
 
     /// Queues `message`. The protocol tolerates its loss.
-    pub fn send_message(
-        &self,
-        links: &mut Links,
-        write_at: Duration,
-        node_id: NodeId,
-        message: &PeerMessage,
-    ) {
-        if let Some(link) = self.open_links.get(&node_id)
-            && links.get_queued_bytes(link.index) < SEND_QUEUE_BYTES
-        {
-            let _ = links.get_frames(link.index, write_at).push_frame(message);
+    pub fn send_message(&mut self, event_loop: &EventLoop, node_id: NodeId, message: PeerMessage) {
+        if let Some(link) = self.open_links.get(&node_id) {
+            let command = LinkCommand::Send(link.link_id, message);
+            self.group.apply_command(event_loop, command);
         }
     }
 
@@ -147,9 +142,9 @@ impl PeerLinks {
         self.dials.spawn_on(dial, &self.runtime);
     }
 
-    pub fn disconnect(&mut self, links: &mut Links, node_id: NodeId) {
+    pub fn disconnect(&mut self, event_loop: &EventLoop, node_id: NodeId) {
         if let Some(link) = self.open_links.remove(&node_id) {
-            links.close_link(link.index);
+            (self.group).apply_command(event_loop, LinkCommand::Close(link.link_id));
         }
     }
 }

@@ -69,6 +69,10 @@ impl Reporter {
         self.timings.lock_timings().rounds.record_duration(duration);
     }
 
+    pub fn record_link_threads(&self, thread_count: u8) {
+        self.timings.lock_timings().link_thread_count = thread_count;
+    }
+
     pub fn record_stop(&mut self) {
         self.next_check_at = None;
         self.report.send_replace(Report::new(None));

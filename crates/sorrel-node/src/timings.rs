@@ -17,6 +17,8 @@ pub struct Timings {
     /// Reads that were allowed to wait for the disk.
     pub reads: DurationHistogram,
     pub rounds: DurationHistogram,
+    /// The threads that currently take work from the rounds.
+    pub link_thread_count: u8,
 }
 
 /// Clones share the totals.

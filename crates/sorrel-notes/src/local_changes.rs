@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use crate::change::{Change, ContentHash, NotePath, hash_content};
 use crate::database::{FileState, Head, select_content};
 use crate::listing::Listing;
+use crate::names::is_system_path;
 use crate::notebook::Notebook;
 
 /// This many missing notes are a mass deletion.
@@ -182,11 +183,21 @@ impl Notebook {
         for file in listing.iter_notes() {
             match NotePath::try_from(file.as_path()) {
                 Ok(path) => drop(paths.insert(path)),
-                Err(error) => self.skip_file(file, &error),
+                Err(_) if self.ignores_unsupported_names => {}
+                Err(error) => {
+                    let hint = "rename it, or pass --ignore-unsupported-names";
+                    self.skip_file(file, &anyhow!("{error}; {hint}"));
+                }
             }
         }
         for (directory, error) in listing.iter_failures() {
-            self.skip_file(directory, error);
+            // Only root may list `lost+found`.
+            let has_notes = known_paths
+                .iter()
+                .any(|path| path.as_path().starts_with(directory));
+            if has_notes || !is_system_path(directory) {
+                self.skip_file(directory, error);
+            }
             self.unlisted_directories.push(directory.into());
         }
         paths.retain(|path| !listing.has_failed_ancestor(path.as_path()));

@@ -43,7 +43,7 @@ pub struct NodeConfig {
     /// The node trusts a disk that is not empty, as Raft systems do. After a power loss it then waits for
     /// no other replica, and two nodes of three always start. Off by default, because a restored snapshot
     /// could then hide confirmed writes. Turn it on if no disk or machine is ever restored or
-    /// copied (`journal/start-rule.md`).
+    /// copied (`journal/decisions/start-rule.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disks_are_never_restored: bool,
     /// Most that one mailbox holds, at 1 KiB per cell.
@@ -71,16 +71,19 @@ pub struct NodeConfig {
     /// Least lifetime of a tombstone, in seconds.
     #[serde(default = "get_default_tombstone_retention_s")]
     pub tombstone_retention_s: u32,
-    /// It has no effect since 0.4.0, where one thread serves all links. Earlier files have it.
+    /// The most threads for the replication core and the links. It uses up to 3. Default: the CPUs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
+    /// Links move to a further thread while the node's thread uses this share of a CPU. Default: 80.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_thread_percent: Option<u8>,
     /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to five
     /// times as long. It trades latency on each hop for CPU.
     #[serde(default = "get_default_batch_interval_us")]
     pub batch_interval_us: u16,
     /// Least time between two fsyncs of the log, in microseconds. Off by default, when each tick
     /// commits: it saves disk operations and delays confirmations. Set it on a disk with an IOPS
-    /// limit (`journal/one-tick.md`).
+    /// limit (`journal/decisions/one-tick.md`).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_interval_us: Option<u16>,
     /// About the most small writes per second on all peer links together. A tick that writes to many
@@ -178,6 +181,8 @@ impl NodeConfig {
             "tombstone_retention_s=0 lets a delayed write restore a removed cell".to_owned()
         } else if thread_count > MAX_THREAD_COUNT {
             format!("worker_threads={thread_count} exceeds {MAX_THREAD_COUNT}")
+        } else if let Some(percent @ 101..) = self.link_thread_percent {
+            format!("link_thread_percent={percent} exceeds 100")
         } else if port != 0 && self.metrics_address.port() == port {
             format!("metrics_address has the port={port} of listen_address")
         } else if !members.any(|member| member.node_id == self.node_id) {
@@ -214,6 +219,7 @@ impl NodeConfig {
             scrub_rate: get_default_scrub_rate(),
             tombstone_retention_s: get_default_tombstone_retention_s(),
             worker_threads: None,
+            link_thread_percent: None,
             batch_interval_us: get_default_batch_interval_us(),
             commit_interval_us: None,
             peer_writes_per_s: get_default_peer_writes_per_s(),

@@ -307,7 +307,7 @@ pub enum Vote {
     Probed(Vec<EntryState>),
     /// The replica's disk is behind. Retry shortly.
     Busy,
-    /// The replica has another epoch, or has not caught up. Retry shortly.
+    /// The replica has another epoch, is joining, or has damage. Retry shortly.
     Abstained,
     /// The replica has a durable seal, and has applied nothing else of the request.
     Sealed,
@@ -329,6 +329,8 @@ pub enum Vote {
         /// The replica has a reader's token, which each ack stores atomically with its removals.
         has_token: bool,
     },
+    /// The replica has not caught up on the shard since its start, and has stored nothing.
+    Waiting,
 }
 
 /// One step of a pull.
@@ -342,6 +344,8 @@ pub struct SyncRequest {
     pub epoch: Epoch,
     /// The answer counts toward a quorum, so only a node that has caught up may give it.
     pub is_quorum_read: bool,
+    /// A device or a replica's vote waits for the answer, so it is not limited to the share of repair.
+    pub is_urgent: bool,
     /// The question.
     pub query: SyncQuery,
 }
@@ -388,12 +392,27 @@ pub enum SyncQuery {
         /// The requester's record if `remove` has cells. The responder merges it before they go.
         record: Option<Record>,
     },
-    /// Seals the mailbox, and then is like `Cells` for all of it. The answer waits for the fsync.
+    /// Seals the mailbox, and then is like `Changes` without cells. The answer waits for the fsync.
     Seal(MailboxId, Summary),
     /// Asks for one page of a shard that the requester imports.
     Page(PageQuery),
     /// Continues a [`SyncAnswer::Missed`] at this mailbox.
     Missed(MailboxId),
+    /// Compares a mailbox by its newest changes. The answer may also be that of `Cells` for all of it.
+    Changes(ChangeQuery),
+}
+
+/// See [`SyncQuery::Changes`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeQuery {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// Of all its cells at the requester.
+    pub summary: Summary,
+    /// The least number of its own changes that the responder is to consider.
+    pub change_count: u16,
+    /// The cells that have changed last at the requester.
+    pub cell_ids: Vec<CellId>,
 }
 
 /// Asks for one page. A request that follows the last page is answered with [`SyncAnswer::Equal`].
@@ -448,6 +467,19 @@ pub enum SyncAnswer {
     /// Changes that the requester may have missed, in answer to `Missed` or to the comparison of a whole
     /// shard. It may omit any, so the requester afterwards compares again.
     Missed(MissedPage),
+    /// Answers `Changes`.
+    Changes(ChangeAnswer),
+}
+
+/// The states of the query's cells, and of those that have changed last at the responder.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeAnswer {
+    /// Of all cells of the mailbox at the responder.
+    pub summary: Summary,
+    /// Those that are live.
+    pub live_ids: Vec<CellId>,
+    /// Those that are absent or have a tombstone.
+    pub other_ids: Vec<CellId>,
 }
 
 /// See [`SyncAnswer::Missed`].
@@ -475,15 +507,6 @@ pub struct MissedMailbox {
 }
 
 impl PeerMessage {
-    /// Returns whether no answer to a device waits for this message, so that it may wait some
-    /// milliseconds for another one on its link.
-    pub fn may_wait(&self) -> bool {
-        match self {
-            Self::Heartbeat(heartbeat) => !heartbeat.is_request,
-            message => matches!(message, Self::Remove(_)),
-        }
-    }
-
     /// Returns whether this is a message that also flows without any request of a device.
     pub fn is_control(&self) -> bool {
         match self {
@@ -501,6 +524,13 @@ impl PeerMessage {
             ),
             _ => false,
         }
+    }
+}
+
+impl Vote {
+    /// Returns whether the replica has declined to answer for now, so that it should be asked again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Busy | Self::Abstained | Self::Waiting)
     }
 }
 
@@ -564,6 +594,7 @@ impl SyncQuery {
             Self::Cells(mailbox_id, ..)
             | Self::Seal(mailbox_id, _)
             | Self::Missed(mailbox_id)
+            | Self::Changes(ChangeQuery { mailbox_id, .. })
             | Self::Exchange { mailbox_id, .. } => MailboxRange::from_mailbox(mailbox_id),
         }
     }

@@ -4,7 +4,7 @@
 //! miss that depends on the previous one costs 200 ns or more, and one that overlaps with others
 //! about 15 ns. So requests are handled in windows: a first pass only looks up what each will need,
 //! in a loop that is short enough for the CPU to run many iterations at once. That saves 2.5% of the
-//! CPU per send (`journal/layout.md`).
+//! CPU per send (`journal/decisions/layout.md`).
 
 use prefetch_index::prefetch_index;
 

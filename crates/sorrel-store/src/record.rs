@@ -9,7 +9,7 @@ use crate::StoreError;
 pub const MAX_RECORD_BYTES: usize = 64 << 10;
 
 /// State that outlives a mailbox's cells. Only [`crate::Store::delete_shard`] removes it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// Once stored, it stays set. The store does not enforce it, because repair must still append.
     pub is_sealed: bool,
@@ -17,6 +17,16 @@ pub struct Record {
     /// bytes, so equal states must have equal encodings. Two tokens fit inline, so an ack allocates
     /// nothing here.
     pub value: SmallVec<[u8; 40]>,
+}
+
+/// `SmallVec` would clone byte by byte, and each ack clones its record twice on every replica.
+impl Clone for Record {
+    fn clone(&self) -> Self {
+        Self {
+            is_sealed: self.is_sealed,
+            value: SmallVec::from_slice(&self.value),
+        }
+    }
 }
 
 impl Record {
@@ -29,7 +39,7 @@ impl Record {
         }
         let record = Self {
             is_sealed: self.is_sealed || previous.is_some_and(|record| record.is_sealed),
-            value: SmallVec::from_slice(&self.value),
+            ..self.clone()
         };
         Ok((previous != Some(&record)).then_some(record))
     }

@@ -200,6 +200,14 @@ pub trait Store: Send {
         Ok(page.cell_ids)
     }
 
+    /// Returns at most `limit` of the newest changes of a mailbox's cells, about newest first. They are
+    /// hints, and any may be missing: merges forget the order. It visits at most `limit` entries.
+    fn list_cell_changes(
+        &mut self,
+        mailbox_id: &MailboxId,
+        limit: usize,
+    ) -> Result<Vec<CellChange>, StoreError>;
+
     /// Reads the live cells among `cell_ids`, in request order, and verifies their checksums.
     fn read_cells(
         &mut self,
@@ -299,6 +307,15 @@ pub struct CellIdPage {
     pub resume_after: Option<CellId>,
     /// The work that the page took, in entries.
     pub visited_count: usize,
+}
+
+/// An element of [`Store::list_cell_changes`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CellChange {
+    /// The cell.
+    pub cell_id: CellId,
+    /// Its state before the change: false for an append, and true for a removal.
+    pub was_live: bool,
 }
 
 /// The result of [`Store::read_cells`].

@@ -1,7 +1,10 @@
 //! IDs, records, errors, time and storage.
 
+pub(crate) mod blob_index;
 pub(crate) mod counters;
 pub(crate) mod database;
+#[macro_use]
+mod definitions;
 pub(crate) mod encoding;
 pub(crate) mod error;
 pub(crate) mod identities;

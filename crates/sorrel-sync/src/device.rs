@@ -24,6 +24,7 @@ mod reading;
 #[cfg(test)]
 mod resource_tests;
 mod roster_calls;
+mod send_keys;
 #[cfg(test)]
 mod send_tests;
 mod sending;
@@ -303,6 +304,9 @@ impl<S: Storage> Device<S> {
         if is_connected && matches!(result, Err(DeviceError::Storage(StorageError::Full))) {
             let context = &mut self.context;
             (context.status_pass).handle_full_storage(context.timers.get_now());
+            if context.status_pass.is_running() {
+                self.reconnect_backoff = Backoff::default();
+            }
         }
         let (sync_state, events, is_migrated) = result?;
         self.is_migrated = is_migrated;
@@ -393,6 +397,7 @@ impl<S: Storage> Device<S> {
             rng: ChaCha12Rng::from_seed(runtime.rng_seed),
             timers: Timers::default(),
             timing: Timing {
+                relay_delay: std::time::Duration::ZERO,
                 release_after: DEFAULT_RELEASE_AFTER,
                 member_count: 0,
             },

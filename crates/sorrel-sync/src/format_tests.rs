@@ -13,6 +13,7 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
 
+use crate::base::blob_index::IndexPage;
 use crate::base::database::{Database, FORMAT_VERSION, Singleton, Table};
 use crate::base::encoding::{Encoding as _, Tagged};
 use crate::base::identity::Secret;
@@ -113,6 +114,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnfinishedRestore,
         HasDeletions,
         DeletionQueue,
+        PackedSeqs,
     ]
 };
 
@@ -145,6 +147,9 @@ const ALL_TABLES: &[Table] = {
         ListedRecord,
         DeletionQueue,
         QueuedRecord,
+        RepeatedBlob,
+        SendKeyIndex,
+        PackedRecords,
     ]
 };
 
@@ -270,6 +275,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
         Singleton::UnprovenSeqs => Fixtures::assert_samples::<Option<ByDevice<u64>>>,
+        Singleton::PackedSeqs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
         Singleton::AwaitedConfirmations | Singleton::ExcludedSenders | Singleton::HeardPeers => {
             Fixtures::assert_samples::<BTreeSet<DeviceId>>
@@ -285,7 +291,10 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
 /// Like [`select_singleton_check`]. Returns `None` for a table without one encoded type.
 fn select_table_check(table: Table) -> Option<SampleCheck> {
     Some(match table {
-        Table::Payload | Table::Singleton | Table::QueuedRecord => return None,
+        Table::Payload | Table::Singleton | Table::RepeatedBlob => return None,
+        Table::QueuedRecord => {
+            Fixtures::assert_samples::<Option<delivery::deletion_queue::QueuedRecord>>
+        }
         Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
         Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
@@ -293,7 +302,8 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         Table::Identities => Fixtures::assert_samples::<base::identities::Profile>,
         Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
         Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
-        Table::FirstBlob => Fixtures::assert_samples::<Vec<BlobId>>,
+        Table::FirstBlob | Table::SendKeyIndex => Fixtures::assert_samples::<IndexPage>,
+        Table::PackedRecords => Fixtures::assert_samples::<Vec<history::PackedRun>>,
         Table::Peer => assert_tagged_samples::<peers::peer_table::PeerRecord>,
         Table::Alias => Fixtures::assert_samples::<(RecordId, history::Alias)>,
         Table::SendKey => Fixtures::assert_samples::<BlobId>,
@@ -502,8 +512,12 @@ fn recognizes_every_repeated_key_of_an_offline_version_3_backup() {
     }
     backup.commit();
     let list_hash_keys = |entries: Entries| {
-        let keys = entries.into_iter().map(|(key, _)| key);
-        BTreeSet::from_iter(keys.filter(|key| key[0] == Table::FirstBlob as u8))
+        let rows = entries
+            .into_iter()
+            .filter(|(key, _)| key[0] == Table::FirstBlob as u8);
+        let pages = rows.map(|(_, value)| codec::decode::<IndexPage>(&value).unwrap());
+        let entries = pages.flat_map(IndexPage::into_values).flatten();
+        BTreeSet::from_iter(entries.map(|(digest, _)| digest))
     };
     let (mut relay, [entries, ..]) = load_stopped_group(3);
     let mut original = (relay.open_device(&SharedStorage::from_entries(entries))).unwrap();
@@ -573,7 +587,10 @@ fn assert_group_continues(version: u32) {
     assert_eq!(entries.each_ref().map(read_version), [version; 4]);
     let tables = BTreeSet::from_iter(entries.iter().flat_map(list_tables));
     // The others need a long backlog or a device of version 1, and are only scanned.
-    let expected_tables = ALL_TABLES[..13].iter().map(|&table| table as u8);
+    let expected_tables = ALL_TABLES[..13].iter().map(|&table| match table {
+        Table::SendKey if version >= 4 => Table::SendKeyIndex as u8,
+        table => table as u8,
+    });
     assert!(tables.is_superset(&expected_tables.collect()));
     let [mut founder, mut dormant_device, mut backup, mut added] = entries.map(|entries| {
         relay

@@ -55,6 +55,22 @@ describe("Chromium", { concurrency: 4 }, () => {
     assert.equal(await third.run(async ({ client }) => (await client.getStatus()).ownBlobCount), 300);
   });
 
+  test("a leader in the back/forward cache stalls no tab, and works when it returns", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { openTab } = await startBrowser(context, directory);
+    const [leader, follower] = [await openTab(), await openTab()];
+    const webId = await joinGroup(leader, phone, manifest.web_url);
+    await openDevice(follower);
+    // Playwright cannot evaluate in a page that returns from the cache, so the page acts by itself.
+    await leader.run(({ client }) =>
+      addEventListener("pageshow", ({ persisted }) => client.send(`persisted=${persisted}`)),
+    );
+    await leader.page.goto(`${ORIGIN}/test.html?next`);
+    await sendTexts(follower, ["from the follower"]);
+    await leader.page.evaluate("setTimeout(() => history.back())");
+    assert.deepEqual((await phone.receiveBlobs(webId, 2)).map(String), ["from the follower", "persisted=true"]);
+  });
+
   test("does not repeat a send without a key for a new leader", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const { openTab } = await startBrowser(context, directory);

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import { cpSync, rmSync, truncateSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 
@@ -19,6 +19,18 @@ describe("Node", { concurrency: 4 }, () => {
     assert.equal(await openDevice(second), "storageLocked");
     await first.kill();
     assert.equal(await openDevice(second), webId);
+  });
+
+  test("reports an emptied database as corrupt, and does not replace it", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const app = await startNodeApp(context, directory);
+    await joinGroup(app, phone, manifest.web_url);
+    await app.run(({ client }) => client.close());
+    truncateSync(join(app.location, "device.db"));
+    assert.equal(await openDevice(app), "storageCorrupt");
+    await assert.rejects(joinGroup(app, phone, manifest.web_url), /is empty/);
+    rmSync(join(app.location, "device.db"));
+    await joinGroup(app, phone, manifest.web_url);
   });
 
   test("continues a restored backup as a new device", TEST_OPTIONS, async (context) => {

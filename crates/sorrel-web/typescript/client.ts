@@ -1,5 +1,7 @@
+import { SorrelError } from "./error.js";
 import type { Session } from "./session.js";
 import type {
+  ArchiveSegment,
   BlobData,
   BlobId,
   BlobState,
@@ -69,8 +71,8 @@ export class DeviceClient {
    * Commits a blob of up to 16 MiB to the outbox, from which it is retried until every member has it.
    * Concurrent sends share a commit, and keep the order of their calls.
    */
-  send(data: BlobData, options: SendOptions = {}): Promise<SendReceipt> {
-    return this.#call("send", { ...options, data: copyData(data) }, hasKey(options));
+  send(data: BlobData, options?: SendOptions): Promise<SendReceipt> {
+    return this.#callWithOptions("send", { data: copyData(data) }, options, hasKey(options));
   }
 
   /** It is not atomic, but no blob after a failed one is sent. So after an error, repeat it with the same keys. */
@@ -80,8 +82,8 @@ export class DeviceClient {
   }
 
   /** Commits all `items` or none, in blobs of up to 24,000 bytes. A recipient reads each with `unpackBlob`. */
-  async sendPacked(items: BlobData[], options: SendOptions = {}): Promise<SendReceipt[]> {
-    return this.#call("sendPacked", { ...options, items: items.map(copyData) }, hasKey(options));
+  async sendPacked(items: BlobData[], options?: SendOptions): Promise<SendReceipt[]> {
+    return this.#callWithOptions("sendPacked", { items: items.map(copyData) }, options, hasKey(options));
   }
 
   /** Returns the items of a blob from `sendPacked`. */
@@ -95,12 +97,12 @@ export class DeviceClient {
 
   /** Fails with `refused` once only refused copies remain. The client keeps retrying those. */
   waitUntilSent(blob: BlobId | number, options?: WaitOptions): Promise<void> {
-    return this.#call("waitUntilSent", { ...options, blob });
+    return this.#callWithOptions("waitUntilSent", { blob }, options);
   }
 
   /** Waits until every member has acknowledged `blob`, however long one of them stays offline. */
   waitUntilDelivered(blob: BlobId | number, options?: WaitOptions): Promise<void> {
-    return this.#call("waitUntilDelivered", { ...options, blob });
+    return this.#callWithOptions("waitUntilDelivered", { blob }, options);
   }
 
   /** Deletes the blobs `ids` on every member, or none if one is unknown. It works offline. */
@@ -110,7 +112,7 @@ export class DeviceClient {
 
   /** Waits until the deletions of the earlier `deleteBlobs` calls are sent. */
   waitUntilDeleted(options?: WaitOptions): Promise<void> {
-    return this.#call("waitUntilDeleted", options);
+    return this.#callWithOptions("waitUntilDeleted", {}, options);
   }
 
   /** Returns up to `limit` entries after `after`, fewer once they total about 4 MiB. Empty at the end. */
@@ -149,9 +151,32 @@ export class DeviceClient {
     return this.#call("readOwnBlobs", { after: after && { sender: after.sender, seq: after.seq }, limit });
   }
 
+  /** Counts the own blobs that `readOwnBlobs` omits because they are pruned. */
+  countPrunedOwnBlobs(): Promise<number> {
+    return this.#call("countPrunedOwnBlobs");
+  }
+
   /** Deletes the inbox entries up to `through`, and the blobs that every member has. Returns their number. */
   prune(through?: Cursor): Promise<number> {
     return this.#call("prune", { through });
+  }
+
+  /** Returns a new recovery key. The user writes it down, and the app stores only its archive key. */
+  generateRecoveryKey(): Promise<string> {
+    return this.#call("generateRecoveryKey");
+  }
+
+  /** Returns the key with which devices export. It cannot read the archive. */
+  deriveArchiveKey(recoveryKey: string): Promise<string> {
+    return this.#call("deriveArchiveKey", { recoveryKey });
+  }
+
+  /**
+   * Returns the next segment of the archive, or `undefined` if the cursor `after` covers everything. Store
+   * the segment, then its cursor, and call again. Export before you prune.
+   */
+  exportArchive(archiveKey: string, after?: Uint8Array): Promise<ArchiveSegment | undefined> {
+    return this.#call("exportArchive", { archiveKey, after: after && copyData(after) });
   }
 
   getStatus(): Promise<Status> {
@@ -164,27 +189,27 @@ export class DeviceClient {
   }
 
   waitUntilAdded(options?: WaitOptions): Promise<void> {
-    return this.#call("waitUntilAdded", options);
+    return this.#callWithOptions("waitUntilAdded", {}, options);
   }
 
   /** Adds the device that shows `linkCode`. With `isRestricted`, that device cannot add or remove members. */
   addDevice(linkCode: string, options?: WaitOptions & { isRestricted?: boolean }): Promise<DeviceId> {
-    return this.#call("addDevice", { ...options, linkCode });
+    return this.#callWithOptions("addDevice", { linkCode }, options);
   }
 
   /** Without `isForced`, it fails and changes nothing if blobs could be lost with that device. */
   removeDevice(deviceId: DeviceId, options?: WaitOptions & { isForced?: boolean }): Promise<void> {
-    return this.#call("removeDevice", { ...options, deviceId }, false);
+    return this.#callWithOptions("removeDevice", { deviceId }, options, false);
   }
 
   /** Without `isForced`, it fails and changes nothing while only this device has some blobs. */
   leaveGroup(options?: WaitOptions & { isForced?: boolean }): Promise<void> {
-    return this.#call("leaveGroup", options);
+    return this.#callWithOptions("leaveGroup", {}, options);
   }
 
   /** Waits until `successor`, or without one any member, holds every blob that this device holds. */
   waitUntilSafeToWipe(options?: WaitOptions & { successor?: DeviceId }): Promise<void> {
-    return this.#call("waitUntilSafeToWipe", options);
+    return this.#callWithOptions("waitUntilSafeToWipe", {}, options);
   }
 
   /** Returns the roster changes that were rejected after their call had ended, each once. */
@@ -197,9 +222,14 @@ export class DeviceClient {
     return this.#call("syncOnce", { timeLimitMs });
   }
 
+  /** Like `syncOnce`, but it waits for silent members until the time limit. */
+  syncUntilComplete(timeLimitMs: number): Promise<SyncOutcome> {
+    return this.#call("syncUntilComplete", { timeLimitMs });
+  }
+
   /** Waits until the mailbox is drained, and the relay has answered everything that was due for upload. */
   flush(options?: WaitOptions): Promise<void> {
-    return this.#call("flush", options);
+    return this.#callWithOptions("flush", {}, options);
   }
 
   /** The device stays connected while any of its tabs is online. */
@@ -228,7 +258,7 @@ export class DeviceClient {
   }
 
   waitUntilPushUpdated(options?: WaitOptions): Promise<void> {
-    return this.#call("waitUntilPushUpdated", options);
+    return this.#callWithOptions("waitUntilPushUpdated", {}, options);
   }
 
   /** Commits the sends made so far, and ends this client. Another tab of the device takes over. */
@@ -236,13 +266,21 @@ export class DeviceClient {
     return this.#session.close();
   }
 
+  /** Spreading a string or a number would silently drop the key or the time limit that the caller meant. */
+  #callWithOptions<T>(method: string, parameters: object, options: unknown, isRepeatable = true): Promise<T> {
+    if (options !== undefined && (typeof options !== "object" || Array.isArray(options))) {
+      return Promise.reject(new SorrelError("invalidArgument", "options is invalid: expected an object"));
+    }
+    return this.#call(method, { ...options, ...parameters }, isRepeatable);
+  }
+
   #call<T>(method: string, parameters: object = {}, isRepeatable = true): Promise<T> {
     return this.#session.sendRequest({ type: "call", method, parameters }, isRepeatable) as Promise<T>;
   }
 }
 
-function hasKey(options: SendOptions): boolean {
-  return typeof options.key === "string";
+function hasKey(options?: SendOptions): boolean {
+  return typeof options?.key === "string";
 }
 
 /** The caller may reuse its buffer while the request waits, and a message would carry a view's whole buffer. */

@@ -8,7 +8,7 @@ use crate::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use crate::channel::{ChannelSecret, Context, MAX_CONTEXT_BYTES};
 use crate::codec;
 
-/// A longer plaintext enters its nonce through GMAC, which is five times as fast as BLAKE3.
+/// A longer plaintext enters its nonce through an AES-GCM tag, which is five times as fast as BLAKE3.
 const MAX_HASHED_BYTES: usize = 64;
 
 /// The source of the nonces of one link.
@@ -16,6 +16,7 @@ pub struct Sealer {
     rng: StdRng,
     /// It and its output never leave this value, so nobody can choose two plaintexts with one digest.
     digest_key: AeadKey,
+    digest_buffer: Vec<u8>,
 }
 
 impl Sealer {
@@ -23,7 +24,11 @@ impl Sealer {
     pub fn new(seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
         let digest_key = AeadKey::new(&rng.random());
-        Self { rng, digest_key }
+        Self {
+            rng,
+            digest_key,
+            digest_buffer: Vec::new(),
+        }
     }
 
     /// Appends the encoding of the [`Sealed`](crate::channel::Sealed) `payload`, and returns its nonce.
@@ -52,9 +57,17 @@ impl Sealer {
         if plaintext.len() <= MAX_HASHED_BYTES {
             return derive_nonce(self.rng.random(), associated_data, plaintext);
         }
-        let mut digest = [0; TAG_BYTES];
-        (self.digest_key).seal([0; NONCE_BYTES], plaintext, &mut digest);
-        derive_nonce(self.rng.random(), associated_data, &digest)
+        // As associated data, ring would hash it one block per call, which takes several times as long.
+        let buffer = &mut self.digest_buffer;
+        buffer.clear();
+        buffer.extend_from_slice(plaintext);
+        buffer.extend([0; TAG_BYTES]);
+        self.digest_key.seal([0; NONCE_BYTES], &[], buffer);
+        derive_nonce(
+            self.rng.random(),
+            associated_data,
+            &buffer[plaintext.len()..],
+        )
     }
 }
 

@@ -11,7 +11,7 @@ from .losses import (
     may_report_unknown_size,
 )
 from .rule import describe_blobs
-from .state import Blob, DeviceState, GroupState, get_reported_seqs, has_two_holders
+from .state import Blob, DeviceState, GroupState, has_two_holders
 
 
 def check_durability(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -42,6 +42,8 @@ def check_custody(group: GroupState, event: events.Event) -> Iterator[str]:
     for blob in _list_overdue_blobs(group, device):
         if device.device_id not in blob.recipient_ids or not is_next_blob(device, blob):
             continue
+        if blob.deletion_requests:
+            continue
         holders = {blob.author} | {
             other
             for other in group.devices.values()
@@ -66,7 +68,7 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
     # After a fork, another branch can have the same numbers, and the device must still get it.
     if kept_blobs and not group.may_have_forked(event.sender_id):
         yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
-    elif len(lost_blobs) < len(get_reported_seqs(event)):
+    elif len(lost_blobs) < len(group.list_blob_seqs(event)):
         yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"
     elif blobs:
         for member_id in list_silent_members(group, group.devices[event.device], blobs):
@@ -82,7 +84,7 @@ def check_deferral(group: GroupState, event: events.Event) -> Iterator[str]:
                 group.list_reported_blobs(event),
             )
             seqs = [blob.seq for blob in blobs if _is_deferrable(group, blob, device_id)]
-            if len(set(get_reported_seqs(event)).difference(seqs)) > seqs.count(None):
+            if len(set(group.list_blob_seqs(event)).difference(seqs)) > seqs.count(None):
                 yield f"{event.device} deferred blobs that are owed, available or nonexistent: {event}"
         case events.Synced(deferred_count=int(count)):
             device = group.devices[event.device]
@@ -126,7 +128,7 @@ def is_next_blob(device: DeviceState, blob: Blob) -> bool:
 
 
 def _is_deferrable(group: GroupState, blob: Blob, device_id: str) -> bool:
-    """History is deferred if nobody has it, or if its author has pruned it and sent more."""
+    """History is deferred if nobody has it, or if a device has pruned it and keeps a later blob."""
     is_history = (
         device_id not in blob.recipient_ids
         and blob.submit_time < group.first_listing_times.get(device_id, math.inf)
@@ -135,7 +137,12 @@ def _is_deferrable(group: GroupState, blob: Blob, device_id: str) -> bool:
     blocks_later_blob = blob in author.pruned_blobs and any(
         other.submit_time > blob.submit_time for other in author.own_blobs - author.pruned_blobs
     )
-    return is_history and (blocks_later_blob or bool(find_loss_cause(group, blob)))
+    blocks_retained_blob = any(
+        other.is_retained and other.submit_time > blob.submit_time for other in author.own_blobs
+    ) and any(blob in device.pruned_blobs for device in group.devices.values())
+    return is_history and (
+        blocks_later_blob or blocks_retained_blob or bool(find_loss_cause(group, blob))
+    )
 
 
 def _list_overdue_blobs(group: GroupState, device: DeviceState) -> list[Blob]:

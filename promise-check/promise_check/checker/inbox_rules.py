@@ -14,6 +14,8 @@ def check_integrity(group: GroupState, event: events.Event) -> Iterator[str]:
             yield f"{event.device} got an entry that its sender did not submit as such: {event}"
         elif blob in group.devices[event.device].own_blobs:
             yield f"{event.device} got its own blob with seq {event.seq}"
+        elif blob.blob_id not in (None, event.blob_id) and not group.list_repetitions(blob):
+            yield f"{event.device} got {blob} with id={event.blob_id}, expected {blob.blob_id}"
 
 
 def check_exactly_once(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -24,7 +26,7 @@ def check_exactly_once(group: GroupState, event: events.Event) -> Iterator[str]:
     if device is None or blob is None:
         return
     repetitions = group.list_repetitions(blob)
-    if blob in device.received_blobs:
+    if blob in device.received_blobs and blob not in device.possibly_erased_blobs:
         yield f"{device.name} got {blob} twice"
     elif event.may_be_duplicate:
         yield f"{device.name} got {blob} with may_be_duplicate, which needs a directory of 0.1.0"
@@ -40,6 +42,8 @@ def check_order(group: GroupState, event: events.Event) -> Iterator[str]:
         return
     if isinstance(event, RangeEntry):
         yield from _check_range_order(group, device, event)
+    elif isinstance(event, events.DeletionReported):
+        return  # A deletion that its holder has pruned arrives outside its stream.
     elif (blob := group.find_received_blob(event)) and not device.has_blob(blob):
         if event.kind != "blob" and _may_be_backfill(group, device, blob, event):
             return
@@ -68,6 +72,13 @@ def _check_range_order(group: GroupState, device: DeviceState, event: RangeEntry
     repeated_seqs = device.covered_seqs & {(sender_id, seq) for seq in seqs}
     if isinstance(event, events.LossReported):
         repeated_seqs -= device.deferred_seqs
+    elif isinstance(event, events.ErasureReported):
+        repeated_seqs -= device.reported_seqs
+    repeated_seqs -= {
+        (entry.sender_id, entry.seq)
+        for entry in device.inbox
+        if isinstance(entry, events.DeletionReported)
+    }
     if repeated_seqs or not seqs:
         yield f"{device.name} reported a range that is empty or repeats an entry: {event}"
     elif seqs[0] > 1 and not _has_seq(device, sender_id, seqs[0] - 1):

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from .. import events
 from ..history import Record
-from . import delivery_rules, group_rules, inbox_rules, outbox_rules, roster_rules
+from . import deletion_rules, delivery_rules, group_rules, inbox_rules, outbox_rules, roster_rules
 from .rule import Rule
 from .state import GroupState, RelayState
 from .updates import apply_record
@@ -27,6 +27,8 @@ RULES: dict[str, Rule] = {
     "loss": delivery_rules.check_loss,
     "deferral": delivery_rules.check_deferral,
     "completeness": delivery_rules.check_completeness,
+    "erasure": deletion_rules.check_erasure,
+    "deletion": deletion_rules.check_deletion,
     "removal": roster_rules.check_removal,
     "roster": roster_rules.check_roster,
     "false_report": roster_rules.check_false_report,
@@ -128,6 +130,8 @@ def _list_count_names(group: GroupState, event: events.Event) -> list[str]:
             | events.RestoreReported()
             | events.DeferralReported()
             | events.LossReported()
+            | events.DeletionReported()
+            | events.ErasureReported()
             | events.NetworkUnblocked()
             | events.DeviceDestroyed()
             | events.RemovalFinished()

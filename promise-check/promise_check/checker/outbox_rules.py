@@ -13,12 +13,12 @@ QUOTA_SLACK_BYTES = 1 << 20
 
 def check_idempotency(group: GroupState, event: events.Event) -> Iterator[str]:
     """A key has one `seq`, across crashes, and a `seq` has one key."""
-    if not isinstance(event, events.StateReported):
+    # The events of an erased blob have no key.
+    if not isinstance(event, events.StateReported) or (event.key is None and group.deleting_ids):
         return
     device = group.devices[event.device]
     blob = group.blobs.get(event.key or "")
-    # A copy starts at 1 again under its new ID.
-    is_new_id = event.seq == 1 and group.is_copied(device)
+    is_new_id = group.is_first_blob_of_copy(device, event)
     if blob is None or blob not in device.own_blobs:
         yield f"{device.name} reported a blob that was never submitted to it: {event}"
     elif blob.seq not in (None, event.seq):

@@ -10,8 +10,8 @@ from .. import events
 
 STATES = ("queued", "sent", "delivered")
 
-RangeEntry = events.DeferralReported | events.LossReported
-InboxEntry = events.Received | RangeEntry
+RangeEntry = events.DeferralReported | events.LossReported | events.ErasureReported
+InboxEntry = events.Received | events.DeletionReported | RangeEntry
 
 
 @dataclass(eq=False)
@@ -39,6 +39,12 @@ class Blob:
     """Why, at some time, no member could supply it even if it was sent."""
     has_lost_holders: bool = False
     """Whether, at some time, no member was known to hold it."""
+    is_retained: bool = False
+    blob_id: str | None = None
+    position: tuple[str, int] | None = None
+    """The sender ID and `seq` that were reported with `blob_id`."""
+    deletion_requests: list["DeletionRequest"] = field(default_factory=list)
+    deletion_sent_time: float = math.inf
 
     @property
     def is_sent(self) -> bool:
@@ -46,6 +52,12 @@ class Blob:
 
     def __str__(self) -> str:
         return f"blob {self.key} (seq {self.seq} of {self.author.name})"
+
+
+@dataclass
+class DeletionRequest:
+    device: "DeviceState"
+    replacement: Blob | None
 
 
 @dataclass
@@ -114,6 +126,10 @@ class DeviceState:
     """Those of its `blob` entries, and their predecessors."""
     pruned_blobs: set[Blob] = field(default_factory=set)
     """An upper bound."""
+    possibly_erased_blobs: set[Blob] = field(default_factory=set)
+    """They count as received, but their `erased` entry may be that of another branch."""
+    deleter_ids: dict[Blob, str] = field(default_factory=dict)
+    """For each blob that a `deletion` entry lists, that entry's sender."""
     covered_seqs: set[tuple[str, int]] = field(default_factory=set)
     """The sender IDs and sequence numbers in its inbox, ranges included."""
     deferred_seqs: set[tuple[str, int]] = field(default_factory=set)
@@ -181,6 +197,9 @@ class GroupState:
     devices: dict[str, DeviceState] = field(default_factory=dict)
     blobs: dict[str, Blob] = field(default_factory=dict)
     blobs_by_digest: dict[str, list[Blob]] = field(default_factory=dict)
+    blobs_by_id: dict[str, Blob] = field(default_factory=dict)
+    deleting_ids: set[str] = field(default_factory=set)
+    """The `original_id` of each device that has requested a deletion."""
     added_ids: set[str] = field(default_factory=set)
     """Certainly added, and possibly removed since."""
     join_times: dict[str, float] = field(default_factory=dict)
@@ -264,6 +283,38 @@ class GroupState:
             other
             for other in self.blobs_by_digest[blob.digest]
             if other is not blob and other.idempotency_key == blob.idempotency_key
+        ]
+
+    def is_first_blob_of_copy(
+        self, author: DeviceState, event: events.Received | events.StateReported
+    ) -> bool:
+        """A copy starts at 1 again under its new ID, unless deletions have taken the first numbers."""
+        sender_ids = {blob.position[0] for blob in author.outbox.values() if blob.position}
+        is_new_id = author.original_id in self.deleting_ids and event.sender_id not in sender_ids
+        return self.is_copied(author) and (event.seq == 1 or is_new_id)
+
+    def may_have_deleted(self, sender_id: str) -> bool:
+        """An ID that no directory has reported yet belongs to a copy."""
+        original_ids = {device.original_id for device in self.list_directories(sender_id)}
+        return not self.deleting_ids.isdisjoint(original_ids or self.copied_ids)
+
+    def list_blob_seqs(self, event: RangeEntry) -> list[int]:
+        """Lists the numbers of `event` that cannot be those of deletions."""
+        seqs = get_reported_seqs(event)
+        if event.sender_id is None or not self.may_have_deleted(event.sender_id):
+            return list(seqs)
+        if self.may_have_forked(event.sender_id):
+            return []
+        positions = {blob.position for blob in self.blobs.values()}
+        return [seq for seq in seqs if (event.sender_id, seq) in positions]
+
+    def list_erasable_blobs(self, event: events.ErasureReported) -> list[Blob]:
+        """Lists the blobs in the range of `event` whose deletion an app has requested."""
+        positions = {(event.sender_id, seq) for seq in get_reported_seqs(event)}
+        return [
+            blob
+            for blob in self.blobs_by_id.values()
+            if blob.deletion_requests and blob.position in positions
         ]
 
     def list_reported_blobs(self, event: RangeEntry) -> list[Blob]:

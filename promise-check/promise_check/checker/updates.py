@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from dataclasses import replace
 
 from .. import events
 from ..history import Record
@@ -15,6 +16,7 @@ from .losses import (
 )
 from .state import (
     Blob,
+    DeletionRequest,
     DeviceState,
     GroupState,
     InboxEntry,
@@ -76,6 +78,8 @@ def _copy_device(source: DeviceState, name: str) -> DeviceState:
         deferred_blobs=set(source.deferred_blobs),
         passed_blobs=set(source.passed_blobs),
         pruned_blobs=set(source.pruned_blobs),
+        possibly_erased_blobs=set(source.possibly_erased_blobs),
+        deleter_ids=dict(source.deleter_ids),
         covered_seqs=set(source.covered_seqs),
         deferred_seqs=set(source.deferred_seqs),
         reported_seqs=set(source.reported_seqs),
@@ -126,7 +130,8 @@ def _apply_pruning(group: GroupState, device: DeviceState) -> None:
     device.pruned_blobs.update(
         blob
         for blob in group.blobs.values()
-        if all(
+        if (not blob.is_retained or blob.deletion_requests)
+        and all(
             group.was_member_online_since(member_id, blob.submit_time)
             for member_id in member_ids - set(device.device_ids)
         )
@@ -251,9 +256,22 @@ def _apply_blob_event(
         case events.Synced(deferred_count=int(count)) if session := device.session:
             with contextlib.suppress(ValueError):
                 session.synced_index = device.deferred_counts.index(count, session.synced_index)
-        case events.Received() | events.DeferralReported() | events.LossReported():
+        case events.DeletionRequested():
+            group.deleting_ids.add(device.original_id)
+            replacement = group.blobs[event.replacement_key] if event.replacement_key else None
+            if replacement is not None:
+                replacement.is_retained = True
+            for blob_id in event.blob_ids:
+                request = DeletionRequest(device, replacement)
+                group.blobs_by_id[blob_id].deletion_requests.append(request)
+        case events.DeleteCommandSucceeded():
+            for blob in (group.blobs_by_id[blob_id] for blob_id in event.blob_ids):
+                # The command skips a blob that an unsent deletion has erased already.
+                if len(blob.deletion_requests) == 1:
+                    blob.deletion_sent_time = time
+        case _ if isinstance(event, InboxEntry):
             if not device.is_replaying():
-                _append_to_inbox(group, device, event)
+                _append_to_inbox(group, device, event, time)
             if device.session is not None:
                 device.session.replay_index += 1
 
@@ -277,7 +295,8 @@ def _apply_submission(
 def _apply_state_report(
     group: GroupState, device: DeviceState, blob: Blob, event: events.StateReported, time: float
 ) -> None:
-    _assign_seq(group, blob, event.seq)
+    _assign_seq(group, blob, event)
+    _assign_id(group, blob, event)
     if event.state != "queued":
         _mark_sent(blob, time)
     if blob.author is not device:
@@ -297,17 +316,22 @@ def _mark_sent(blob: Blob | None, time: float) -> None:
         blob = blob.predecessor
 
 
-def _append_to_inbox(group: GroupState, device: DeviceState, event: InboxEntry) -> None:
+def _append_to_inbox(
+    group: GroupState, device: DeviceState, event: InboxEntry, time: float
+) -> None:
     device.inbox.append(event)
     match event:
         case events.Received():
             _apply_receipt(group, device, event)
         case events.DeferralReported():
-            device.deferred_seqs |= _apply_range(device, event)
-            device.deferred_blobs.update(group.list_reported_blobs(event))
+            _apply_deferral(group, device, event)
         case events.LossReported():
             device.deferred_seqs -= _apply_range(device, event)
             _apply_loss(group, device, event)
+        case events.ErasureReported():
+            _apply_erasure(group, device, event)
+        case events.DeletionReported():
+            _apply_deletion(group, device, event, time)
     device.deferred_counts.append(len(device.deferred_seqs))
 
 
@@ -318,11 +342,55 @@ def _apply_receipt(group: GroupState, device: DeviceState, event: events.Receive
     if blob is None:
         return
     device.received_blobs.add(blob)
+    device.possibly_erased_blobs.discard(blob)
     blob.sender_id = event.sender_id
-    _assign_seq(group, blob, event.seq)
+    _assign_seq(group, blob, event)
+    _assign_id(group, blob, event)
     while event.kind == "blob" and blob is not None and blob not in device.passed_blobs:
         device.passed_blobs.add(blob)
         blob = blob.predecessor
+
+
+def _apply_deferral(group: GroupState, device: DeviceState, event: events.DeferralReported) -> None:
+    """A range omits the numbers that another branch has filled."""
+    device.deferred_seqs |= _apply_range(device, event)
+    device.deferred_blobs.update(
+        blob
+        for blob in group.list_reported_blobs(replace(event, first_seq=1))
+        if blob.seq is None
+        or blob.seq >= event.first_seq
+        or (group.is_copied(blob.author) and (event.sender_id, blob.seq) in device.covered_seqs)
+    )
+
+
+def _apply_erasure(group: GroupState, device: DeviceState, event: events.ErasureReported) -> None:
+    positions = {(event.sender_id, seq) for seq in get_reported_seqs(event)}
+    device.covered_seqs |= positions
+    device.deferred_seqs -= positions
+    blobs = set(group.list_erasable_blobs(event))
+    if len(blobs) > len(positions):
+        device.possibly_erased_blobs |= blobs - device.received_blobs
+    device.received_blobs |= blobs
+
+
+def _apply_deletion(
+    group: GroupState, device: DeviceState, event: events.DeletionReported, time: float
+) -> None:
+    device.covered_seqs.add((event.sender_id, event.seq))
+    device.deferred_seqs.discard((event.sender_id, event.seq))
+    for blob in filter(None, map(group.blobs_by_id.get, event.blob_ids)):
+        device.deleter_ids[blob] = event.sender_id
+        # A deletion is signed only after its replacement is `sent`, so every member is owed that.
+        if len(blob.deletion_requests) == 1:
+            _mark_sent(blob.deletion_requests[0].replacement, time)
+
+
+def _assign_id(
+    group: GroupState, blob: Blob, event: events.Received | events.StateReported
+) -> None:
+    if event.blob_id is not None and event.sender_id is not None and blob.blob_id is None:
+        blob.blob_id, blob.position = event.blob_id, (event.sender_id, event.seq)
+        group.blobs_by_id[event.blob_id] = blob
 
 
 def _apply_range(device: DeviceState, event: RangeEntry) -> set[tuple[str, int]]:
@@ -342,11 +410,13 @@ def _apply_loss(group: GroupState, device: DeviceState, event: events.LossReport
                 group.exemption_counts[f"loss by {cause}{size}"] += 1
 
 
-def _assign_seq(group: GroupState, blob: Blob, seq: int) -> None:
+def _assign_seq(
+    group: GroupState, blob: Blob, event: events.Received | events.StateReported
+) -> None:
     if blob.seq is not None:
         return
-    outbox = blob.author.outbox
-    if seq == 1 and group.is_copied(blob.author):
+    outbox, seq = blob.author.outbox, event.seq
+    if group.is_first_blob_of_copy(blob.author, event):
         outbox.clear()
     blob.seq, blob.predecessor = seq, outbox.get(seq - 1)
     outbox.setdefault(seq, blob)

@@ -5,10 +5,12 @@ the user: a forced removal of a dead member that a device is rightly waiting for
 blobs, whose full mailbox cannot be evicted, or whose unfinished upload has reached only some members.
 """
 
+import math
 from functools import partial
 from typing import Any
 
 from .. import events
+from ..checker.deletion_rules import find_missing_deletions
 from ..checker.delivery_rules import is_next_blob, list_missing_blobs
 from ..checker.losses import find_loss_cause
 from ..checker.roster_rules import list_roster_differences
@@ -28,6 +30,9 @@ async def converge_group(group: Group) -> None:
             condition = f"{device.name} has delivered its blobs"
             await group.wait_until(condition, partial(_is_delivered, group, device))
     await group.wait_until("the group is still converged", partial(_is_converged, group))
+    if group.has_deletions:
+        for device in group.list_remaining_devices():
+            await device.reread_inbox()
 
 
 async def _is_converged(group: Group) -> bool:
@@ -56,6 +61,7 @@ async def _is_converged(group: Group) -> bool:
             and statuses[device]["outbox"]["queued"] == 0
             and not statuses[device].get("pending_changes")
             and group.is_complete(device)
+            and not find_missing_deletions(group.state, group.state.devices[device.name])
             and not group.state.devices[device.name].deferred_seqs
             for device in devices
         )
@@ -98,7 +104,10 @@ def _find_dead_member_of_unsent_blobs(group: Group, device: Device) -> str | Non
     blobs = list_missing_blobs(group.state, state)
     if not isinstance(device.last_drain, events.Synced) or any(blob.is_sent for blob in blobs):
         return None
-    return _select_dead_member(group, [blob.sender_id for blob in blobs if blob.sender_id])
+    deletions = find_missing_deletions(group.state, state)
+    sender_ids = [blob.sender_id for blob in blobs if blob.sender_id]
+    sender_ids += [deletions[blob] for blob in deletions if blob.deletion_sent_time == math.inf]
+    return _select_dead_member(group, sender_ids)
 
 
 def _select_dead_member(group: Group, member_ids: list[str]) -> str | None:

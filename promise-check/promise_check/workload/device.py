@@ -6,7 +6,7 @@ import hashlib
 import json
 import signal
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +31,8 @@ class Device:
         self.is_copied = False
         """Whether it or its source was copied, so that its ID can change."""
         self.has_pruned = False
+        self.blob_ids: list[str] = []
+        """Of the blobs that it has reported."""
         self.refusals: list[events.Refused] = []
         self.unqueued_blobs: dict[str, bytes] = {}
         """Submitted without a reported state, so an app would repeat them after a crash."""
@@ -39,6 +41,8 @@ class Device:
         self._key_count = 0
         self._history_keys: dict[str, str] = {}
         """By the keys of other copies that this directory has repeated."""
+        self._send_options: dict[str, dict[str, object]] = {}
+        """By key, for a repetition."""
         self._status_lock = asyncio.Lock()
         self._process: Process | None = None
         self._reader: asyncio.Task[None] | None = None
@@ -151,8 +155,38 @@ class Device:
         """Returns the idempotency key, which is new unless `key` is given."""
         key = self._record_submission(data, key)
         self.unqueued_blobs[key] = data
-        self._write_line(encode_send(key, data))
+        self._write_line(encode_send(key, data, **self._send_options.get(key, {})))
         return key
+
+    def replace_blobs(self, blob_ids: Sequence[str], data: bytes) -> None:
+        key = self._record_submission(data, None)
+        self._record_event(events.DeletionRequested(self.name, list(blob_ids), key))
+        self._send_options[key] = {"retain": True, "replaces": blob_ids}
+        self.send_blob(data, key)
+
+    def delete_blobs(self, blob_ids: list[str]) -> None:
+        """Also deletes the blobs that wait as replaced."""
+        self._record_event(events.DeletionRequested(self.name, blob_ids))
+        self._write_line(json.dumps({"op": "delete", "ids": blob_ids}).encode())
+
+    async def delete_blobs_by_command(self, blob_ids: list[str]) -> None:
+        """After a timeout, the deletion stays in the outbox."""
+        self._record_event(events.DeletionRequested(self.name, blob_ids))
+        try:
+            await self.run_online_command("delete", *blob_ids, timeout_s=3)
+        except CommandError as error:
+            if error.exit_code != 1:
+                raise
+        else:
+            self._record_event(events.DeleteCommandSucceeded(self.name, blob_ids))
+
+    async def reread_inbox(self) -> None:
+        try:
+            output = await self.run_online_command("recv", "--json", timeout_s=1)
+        except CommandError as error:
+            output = error.output
+        entries = map(json.loads, output.splitlines())
+        self._record_event(events.InboxReread(self.name, [e["id"] for e in entries if "data" in e]))
 
     def repeat_blob_of_copy(self, data: bytes, repeated_key: str) -> None:
         """Sends under a key that only another copy has used. The history gives the blob its own key."""
@@ -234,12 +268,15 @@ class Device:
 
     def _handle_output(self, fields: dict[str, Any]) -> None:
         key = self._history_keys.get(fields.get("key", ""), fields.get("key"))
+        if fields["event"] in ("queued", "blob", "backfill"):
+            self.blob_ids.append(fields["id"])
         event: events.Event
         match fields["event"]:
             case "queued" | "sent" | "delivered" as state:
                 self.unqueued_blobs.pop(key or "", None)
                 is_repeat = fields.get("repeat", False)
-                event = events.StateReported(self.name, key, fields["seq"], state, is_repeat)
+                ids = fields.get("id"), fields["sender"]
+                event = events.StateReported(self.name, key, fields["seq"], state, is_repeat, *ids)
             case "refused":
                 event = events.Refused(self.name, key, fields["recipient"], fields["reason"])
                 self.refusals.append(event)
@@ -248,8 +285,16 @@ class Device:
                 digest = _hash(base64.b64decode(fields["data"]))
                 blob = fields["sender"], fields["seq"], digest, fields["event"]
                 event = events.Received(
-                    self.name, cursor, *blob, fields.get("may_be_duplicate", False)
+                    self.name, cursor, *blob, fields.get("may_be_duplicate", False), fields["id"]
                 )
+            case "deletion":
+                self.cursor = cursor = fields["cursor"]
+                deletion = fields["sender"], fields["seq"], fields["ids"], fields["is_replacement"]
+                event = events.DeletionReported(self.name, cursor, *deletion)
+            case "erased":
+                self.cursor = cursor = fields["cursor"]
+                seqs = fields["first_seq"], fields["last_seq"]
+                event = events.ErasureReported(self.name, cursor, fields["sender"], *seqs)
             case "deferred":
                 self.cursor = cursor = fields["cursor"]
                 seqs = fields["first_seq"], fields["last_seq"]
@@ -282,8 +327,9 @@ class Device:
         self._record_event(event)
 
 
-def encode_send(key: str, data: bytes) -> bytes:
-    return json.dumps({"op": "send", "key": key, "data": base64.b64encode(data).decode()}).encode()
+def encode_send(key: str, data: bytes, **options: object) -> bytes:
+    request = {"op": "send", "key": key, "data": base64.b64encode(data).decode()}
+    return json.dumps(request | options).encode()
 
 
 def _is_stopped(pid: int) -> bool:

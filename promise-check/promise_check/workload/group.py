@@ -55,6 +55,8 @@ class Group:
         self.unused_backups: list[Device] = []
         self.has_violation = False
         """Whether to keep the directories as evidence. The verdict comes from the history file."""
+        self.has_deletions = False
+        """A deletion changes earlier inbox entries, so no `run` of such a group reads them again."""
         self.release_after_s = WEEK_S
         self._history = history
         self._directory_indexes = itertools.count()
@@ -176,6 +178,7 @@ class Group:
         backup = self.build_device()
         backup.device_id, backup.cursor = source.device_id, source.cursor
         backup.has_pruned, backup.is_copied = source.has_pruned, True
+        backup.blob_ids = list(source.blob_ids)
         self.record_event(events.DeviceCopied(backup.name, source.name))
         self.devices.append(backup)
         await source.suspend()
@@ -209,7 +212,8 @@ class Group:
 
     async def start_devices(self, devices: Iterable[Device]) -> None:
         for device in devices:
-            await device.start(is_rereading=self.random.random() < 0.15 and not device.has_pruned)
+            can_reread = not device.has_pruned and not self.has_deletions
+            await device.start(is_rereading=self.random.random() < 0.15 and can_reread)
 
     async def stop_devices(self, devices: Iterable[Device]) -> None:
         for device in devices:

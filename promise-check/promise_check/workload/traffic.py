@@ -38,6 +38,24 @@ async def send_blobs(group: Group, device: Device, blob_count: int) -> None:
     await group.wait_until_sent(device)
 
 
+def select_blob_ids(group: Group, device: Device) -> list[str]:
+    """Selects blobs of any sender that `device` has reported. Few are deleted a second time."""
+    blob_ids = [
+        blob_id
+        for blob_id in dict.fromkeys(device.blob_ids)
+        if not group.state.blobs_by_id[blob_id].deletion_requests or group.random.random() < 0.05
+    ]
+    return group.random.sample(blob_ids, min(len(blob_ids), group.random.choice([1, 3, 20])))
+
+
+def replace_blobs(group: Group, device: Device) -> None:
+    """Sends a replacement, which may be large, and usually ends the wait for further ones."""
+    data = generate_blob(group.random, group.random.choice([None, None, 200_000]))
+    device.replace_blobs(select_blob_ids(group, device), data)
+    if group.random.random() < 0.7:
+        device.delete_blobs([])
+
+
 async def wait_for_eviction(group: Group, holders: list[Device]) -> None:
     """Waits until the running `holders` have had the time to release a dormant device's copies."""
     await group.wait_until_complete(holders)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use clap::Args;
 use rand::RngExt;
 use rand_distr::{Distribution, Exp, LogNormal};
-use sorrel_store::{DigestKey, StoreConfig};
+use sorrel_store::{DigestKey, ShardLayout, StoreConfig};
 use sorrel_wire::MailboxId;
 
 pub use self::model::audit_model;
@@ -18,7 +18,6 @@ use sorrel_load::ground_truth::GroundTruth;
 use sorrel_workload::{SeededRng, derive_rng};
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
-const SHARD_COUNT: u32 = 64;
 const CELL_PAYLOAD_BYTES: f64 = 960.0;
 
 /// Sleep lasts up to this many times `release_after`: 18 months for 7 days.
@@ -40,10 +39,13 @@ pub struct AgedOptions {
     /// Number of nodes, each with a replica of every mailbox.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub node_count: u32,
+    /// Number of shards in the cluster.
+    #[arg(long = "shard-count", default_value = "256", value_parser = parse_layout)]
+    pub layout: ShardLayout,
     /// For `audit-model`: the shards that each node holds, and that share its merge bandwidth. Fewer
-    /// than 64 stand for a larger cluster.
-    #[arg(long, default_value_t = SHARD_COUNT, value_parser = clap::value_parser!(u32).range(1..))]
-    pub node_shard_count: u32,
+    /// than all stand for a larger cluster.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub node_shard_count: Option<u32>,
     /// For `audit-model`: the size of the mailboxes that stay at their quota and so never change, as
     /// a multiple of the others. They are not attacked, but make merges of the oldest layer rarer.
     #[arg(long, default_value_t = 0)]
@@ -99,6 +101,10 @@ impl Group {
     }
 }
 
+fn parse_layout(text: &str) -> anyhow::Result<ShardLayout> {
+    Ok(text.parse::<u32>()?.try_into()?)
+}
+
 fn parse_rate(text: &str) -> anyhow::Result<f64> {
     let rate: f64 = text.parse()?;
     anyhow::ensure!(
@@ -116,9 +122,7 @@ impl AgedOptions {
 
     fn build_store_config(&self) -> StoreConfig {
         StoreConfig {
-            layout: SHARD_COUNT
-                .try_into()
-                .expect("SHARD_COUNT is a power of two"),
+            layout: self.layout,
             digest_key: DigestKey(derive_rng(self.seed, "aged digest key", 0).random()),
         }
     }

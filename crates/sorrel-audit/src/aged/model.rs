@@ -7,27 +7,31 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::RngExt;
 use rayon::prelude::*;
-use sorrel_store::inspect::{LayerSize, MergeSchedule, Pressure};
-use sorrel_store::{ShardId, StoreOptions};
+use sorrel_store::StoreOptions;
+use sorrel_store::inspect::{
+    INTERVAL_SHARES, LayerSize, MAX_LEVEL, MIN_STAGGERED_BYTES, MergeSchedule, Pressure,
+};
 use sorrel_wire::{CELL_BYTES, MailboxId};
 use sorrel_workload::{SeededRng, derive_rng};
 
-use super::{AgedOptions, Group, Mailbox, SHARD_COUNT};
+use super::{AgedOptions, Group, Mailbox};
 use crate::evidence::{EntryCounts, Evidence, Partition, RecordKind, RecordSighting};
 use crate::scoring::Mailboxes;
-use crate::{AuditReport, score_evidence};
+use crate::{AuditReport, MergeCost, score_evidence};
 
 /// One node's files at the snapshot.
 struct NodeFiles {
     /// Per shard and run, oldest first: the time of the last checkpoint that the run includes.
     run_times: Vec<Vec<f64>>,
     last_checkpoint_time: f64,
+    /// The mean of the shards.
+    merge_cost: MergeCost,
 }
 
 /// Attacks the modeled files. Only the operator's figures mean anything, because there are no bytes.
 pub fn audit_model(options: &AgedOptions) -> Result<AuditReport> {
     let mailboxes = Mailboxes::new(&options.build_ground_truth());
-    let layout = options.build_store_config().layout;
+    let layout = options.layout;
     let generate_groups = || {
         (0..options.group_count)
             .into_par_iter()
@@ -42,16 +46,18 @@ pub fn audit_model(options: &AgedOptions) -> Result<AuditReport> {
                 .sum::<u64>()
         })
         .sum();
-    let shard_bytes_per_second =
-        cell_count as f64 * CELL_BYTES as f64 / options.get_end_time() / f64::from(SHARD_COUNT);
+    let shard_bytes_per_second = cell_count as f64 * CELL_BYTES as f64
+        / options.get_end_time()
+        / layout.get_shard_count() as f64;
 
-    let mut evidence = Evidence::default();
+    let (mut evidence, mut merge_cost) = (Evidence::default(), None);
     for node_index in 0..options.node_count {
         let files = simulate_node(
             options,
             shard_bytes_per_second,
             &mut derive_rng(options.seed, "aged model", node_index.into()),
         );
+        merge_cost = Some(files.merge_cost);
         let get_shard_index = |mailbox_id| usize::from(layout.get_shard(&mailbox_id).0);
         let inspect_group = |group: Group| {
             let inspect_mailbox = |mailbox: &Mailbox| {
@@ -107,6 +113,7 @@ pub fn audit_model(options: &AgedOptions) -> Result<AuditReport> {
         .sum();
     let report = AuditReport {
         logged_append_count,
+        merge_cost,
         ..AuditReport::default()
     };
     score_evidence(
@@ -124,21 +131,26 @@ fn simulate_node(
     rng: &mut SeededRng,
 ) -> NodeFiles {
     let interval = StoreOptions::default().checkpoint_interval.as_secs_f64();
+    let shard_count = (options.node_shard_count).unwrap_or(options.layout.get_shard_count() as u32);
+    let flush_bytes_per_second = shard_bytes_per_second * f64::from(shard_count);
+    let min_gap = (MIN_STAGGERED_BYTES as f64 / flush_bytes_per_second).min(interval);
     let first_time = rng.random_range(0.0..interval);
-    let times = (0..).map(|index| first_time + f64::from(index) * interval);
+    let times = std::iter::successors(Some(first_time), |time| {
+        Some(time + min_gap.max(interval * rng.random_range(INTERVAL_SHARES)))
+    });
     let checkpoint_times: Vec<_> = times
         .take_while(|time| *time < options.get_end_time())
         .collect();
-    let flush_bytes = (shard_bytes_per_second * interval) as u64;
+    let mean_gap = options.get_end_time() / checkpoint_times.len().max(1) as f64;
+    let flush_bytes = (shard_bytes_per_second * mean_gap) as u64;
     let live_bytes = (shard_bytes_per_second * options.release_after.as_secs_f64()) as u64;
     let full_bytes = live_bytes * u64::from(options.full_mailbox_factor);
     let pressure = Pressure {
-        shard_count: options.node_shard_count,
-        flush_bytes: flush_bytes * u64::from(options.node_shard_count),
+        shard_count,
+        flush_bytes_per_second,
         ..Pressure::default()
     };
-    let simulate_runs = |shard_index| {
-        let shard = ShardId(shard_index as u16);
+    let simulate_runs = |shard| {
         let schedule = MergeSchedule::new(
             &options.build_store_config(),
             &StoreOptions::default(),
@@ -152,32 +164,44 @@ fn simulate_node(
             pressure,
         )
     };
+    let shards = Vec::from_iter(options.layout.list_shards());
+    let (run_times, costs): (_, Vec<_>) = shards.into_par_iter().map(simulate_runs).unzip();
+    let compute_mean = |get_value: fn(&MergeCost) -> f64| {
+        costs.iter().map(get_value).sum::<f64>() / costs.len() as f64
+    };
     NodeFiles {
-        run_times: (0..SHARD_COUNT).map(simulate_runs).collect(),
+        run_times,
+        merge_cost: MergeCost {
+            rewrite_count: compute_mean(|cost| cost.rewrite_count),
+            layer_count: compute_mean(|cost| cost.layer_count),
+        },
         last_checkpoint_time: checkpoint_times.last().copied().unwrap_or_default(),
     }
 }
 
 /// The shard starts with `full_bytes`. Releases keep the other live data at `released_bytes`, and
-/// the rest is garbage.
+/// the rest is garbage. The cost is that of the second half of the time, in which the shard is full.
 fn simulate_shard(
     mut schedule: MergeSchedule,
     checkpoint_times: &[f64],
     flush_bytes: u64,
     (released_bytes, full_bytes): (u64, u64),
     pressure: Pressure,
-) -> Vec<f64> {
+) -> (Vec<f64>, MergeCost) {
     let (mut runs, mut times): (Vec<LayerSize>, _) = (Vec::new(), Vec::new());
     let live_bytes = released_bytes + full_bytes;
     if full_bytes > 0 {
         runs.push(LayerSize {
             disk_bytes: full_bytes,
-            level: 3,
+            level: MAX_LEVEL,
             is_in_shared_file: false,
         });
         times.push(0.0);
     }
-    for &time in checkpoint_times {
+    let (mut cost, first_full_index) = (MergeCost::default(), checkpoint_times.len() / 2);
+    for (index, &time) in checkpoint_times.iter().enumerate() {
+        let weight = f64::from(index >= first_full_index)
+            / (checkpoint_times.len() - first_full_index) as f64;
         runs.push(LayerSize {
             disk_bytes: flush_bytes,
             level: 0,
@@ -189,15 +213,18 @@ fn simulate_shard(
         let now = Duration::from_secs_f64(time);
         if let Some(plan) = schedule.plan_merge(now, &runs, garbage_bytes, pressure) {
             let input_bytes: u64 = runs.drain(plan.start..).map(|run| run.disk_bytes).sum();
+            let disk_bytes = input_bytes.min(live_bytes);
+            cost.rewrite_count += weight * disk_bytes as f64 / flush_bytes.max(1) as f64;
             runs.push(LayerSize {
-                disk_bytes: input_bytes.min(live_bytes),
+                disk_bytes,
                 level: plan.level,
                 is_in_shared_file: false,
             });
             times.drain(plan.start..times.len() - 1);
         }
+        cost.layer_count += weight * runs.len() as f64;
     }
-    times
+    (times, cost)
 }
 
 fn list_records(group: &Group) -> impl Iterator<Item = (MailboxId, RecordKind, f64)> {

@@ -2,7 +2,6 @@
 //! pair by how much more likely its points are as one process than as two. It needs no
 //! interpolation, so it uses the exact counts that nearest neighbors blur.
 
-use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::curves::{Curve, Point};
@@ -30,7 +29,7 @@ pub(super) fn guess_mates(
 ) -> Guesses {
     let model = ArrivalModel::learn_from(curves);
     let compute_own =
-        |curve: &Curve| model.compute_log_likelihood(curve.points.iter(), curve.total_count as f32);
+        |curve: &Curve| model.compute_log_likelihood(&curve.points, &[], curve.total_count as f32);
     let own_likelihoods: Vec<_> = curves.iter().map(compute_own).collect();
     let log_totals: Vec<_> = curves
         .iter()
@@ -45,12 +44,9 @@ pub(super) fn guess_mates(
                 return None;
             }
             let other_score = score_pair([target, candidate])?;
-            let points = own
-                .points
-                .iter()
-                .merge_by(&other.points, |left, right| left.age <= right.age);
             let joint = model.compute_log_likelihood(
-                points,
+                &own.points,
+                &other.points,
                 (own.total_count + other.total_count) as f32 / 2.0,
             )?;
             Some((
@@ -107,21 +103,31 @@ impl ArrivalModel {
         }
     }
 
-    /// Returns `None` if no single process can have produced `points`.
-    fn compute_log_likelihood<'a>(
+    /// Returns `None` if no single process can have produced the points of `left` and `right`. It starts
+    /// with the oldest, which exclude most pairs.
+    fn compute_log_likelihood(
         &self,
-        points: impl Iterator<Item = &'a Point>,
+        mut left: &[Point],
+        mut right: &[Point],
         total_count: f32,
     ) -> Option<f32> {
-        let score_interval = |(start, end): (&Point, &Point)| {
-            let count = end.count.checked_sub(start.count)?;
-            if end.age == start.age {
-                return (count == 0).then_some(0.0);
-            }
-            let load = (end.age - start.age) * total_count * self.load_scale;
-            Some(self.log_probabilities[to_bin(load)][to_bin(count as f32)])
+        let mut pop_oldest = || match (left.last(), right.last()) {
+            (Some(own), Some(other)) if own.age > other.age => left.split_off_last(),
+            (_, None) => left.split_off_last(),
+            _ => right.split_off_last(),
         };
-        points.tuple_windows().map(score_interval).sum()
+        let (mut oldest, mut sum) = (pop_oldest(), 0.0);
+        while let (Some(end), Some(start)) = (oldest, pop_oldest()) {
+            let count = end.count.checked_sub(start.count)?;
+            if end.age > start.age {
+                let load = (end.age - start.age) * total_count * self.load_scale;
+                sum += self.log_probabilities[to_bin(load)][to_bin(count as f32)];
+            } else if count > 0 {
+                return None;
+            }
+            oldest = Some(start);
+        }
+        Some(sum)
     }
 }
 

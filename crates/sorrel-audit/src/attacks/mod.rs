@@ -64,7 +64,10 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
         |counts| counts.cell_count,
         |counts| counts.cell_count + counts.removal_count,
     ];
-    for select_count in selectors {
+    let has_removals = (evidence.partitions.iter())
+        .flat_map(|partition| partition.counts.values().flatten())
+        .any(|counts| counts.removal_count > 0);
+    for select_count in selectors.into_iter().take(1 + usize::from(has_removals)) {
         let curves = curves::build_curves(&evidence.partitions, mailbox_count, select_count);
         record_guesses("cell_counts", nearest::guess_by_total(&curves, targets));
         record_guesses(

@@ -49,6 +49,10 @@ impl Client {
                 }
             };
             let mut result = self.call_device(run_step).await;
+            if result.as_ref().is_err_and(ClientError::is_storage_full) {
+                // Received cells may have shared that commit. Its failure has ended the connection.
+                result = self.call_device(run_step).await;
+            }
             let release_reserve = |worker: &mut Worker| worker.get_storage().release_reserve();
             if result.as_ref().is_err_and(ClientError::is_storage_full)
                 && self.run_between_commits(release_reserve).await
@@ -70,6 +74,10 @@ impl Client {
             .run_between_commits(|worker| worker.release_free_pages())
             .await
         {}
+        if record_count > 0 {
+            // A full disk may have ended the connection.
+            self.run_between_commits(Worker::skip_backoff).await;
+        }
         Ok(record_count)
     }
 

@@ -48,12 +48,33 @@ impl Client {
     /// Syncs until what was due at the call is done or `time_limit` has passed, as in a phone's
     /// background task. An offline client connects for the duration of the call. Calls may overlap.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, ClientError> {
+        self.run_sync(time_limit, false).await
+    }
+
+    /// Like [`Self::sync_once`], but it waits for silent members until `time_limit`. Repeating that call
+    /// instead may never end, because each repetition also waits for the blobs that were sent since.
+    pub async fn sync_until_complete(
+        &self,
+        time_limit: Duration,
+    ) -> Result<SyncOutcome, ClientError> {
+        self.run_sync(time_limit, true).await
+    }
+
+    async fn run_sync(
+        &self,
+        time_limit: Duration,
+        should_await_silent_members: bool,
+    ) -> Result<SyncOutcome, ClientError> {
         let _lease = ConnectionLease::acquire(self);
         let client = self.with_time_limit(time_limit);
         let (mut drained_sync, mut is_finished) = (None, false);
         let run_sync = async {
             let sync = drained_sync.insert(client.drain_mailbox().await?);
-            let progress = client.flush_while_peers_answer(sync).await?;
+            let mut progress = client.flush_while_peers_answer(sync).await?;
+            while should_await_silent_members && is_waiting(&progress, sync) {
+                (client.wait_for_sync(sync, |progress| !is_waiting(progress, sync))).await?;
+                progress = client.flush_while_peers_answer(sync).await?;
+            }
             is_finished = true;
             // The issuer has counted the tokens, and refused copies may need them.
             match client.wait_for_credit_call().await {
@@ -140,16 +161,13 @@ impl Client {
         &self,
         sync: &SyncHandle,
     ) -> Result<Progress, ClientError> {
-        let is_waiting = |progress: &Progress| {
-            matches!(progress.get_sync_state(sync), SyncState::Waiting { .. })
-        };
         loop {
             let flushed = self.wait_until_flushed(sync).await?;
-            if !is_waiting(&flushed) {
+            if !is_waiting(&flushed, sync) {
                 return Ok(flushed);
             }
             let has_answer = |progress: &Progress| {
-                !is_waiting(progress)
+                !is_waiting(progress, sync)
                     || !progress.connection.is_connected()
                     || progress.counters.repair_steps != flushed.counters.repair_steps
             };
@@ -211,4 +229,8 @@ impl Client {
             _ => Ok(progress),
         }
     }
+}
+
+fn is_waiting(progress: &Progress, sync: &SyncHandle) -> bool {
+    matches!(progress.get_sync_state(sync), SyncState::Waiting { .. })
 }

@@ -6,6 +6,7 @@ use super::ClientError;
 use crate::OpenError;
 
 /// The cause of an error.
+#[macro_rules_attribute::macro_rules_derive(sorrel_sync::export_definition!)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ErrorKind {
     /// A URL, link code, ID, cursor, name, key or duration is malformed or out of range.

@@ -30,7 +30,7 @@ use self::margin::TransactionSize;
 use self::write_lock::{WriteLock, is_busy, is_lock_conflict, retry_for};
 use super::cipher::ValueCipher;
 use super::entries::classify_error;
-use super::{LockTimeoutError, OpenError, ReadOnlyError, StorageOptions};
+use super::{LockTimeoutError, OpenError, StorageOptions};
 
 /// Stored as `user_version`. Zero means that no device was committed yet.
 pub(super) const SCHEMA_VERSION: u32 = 3;
@@ -60,7 +60,7 @@ pub struct SqliteStorage {
     /// `PRAGMA data_version` before the last successful `sync_wal`.
     synced_data_version: Option<i64>,
     /// The open transaction is one of `begin_read`.
-    is_read_only: Cell<bool>,
+    pub(super) is_read_only: Cell<bool>,
     /// Set once the open transaction has its commit ID, at its first write.
     transaction_size: Cell<Option<TransactionSize>>,
     /// A sync of the log failed, and no checkpoint has copied the whole log since.
@@ -86,13 +86,7 @@ impl SqliteStorage {
         files::create_database_file(directory).map_err(|error| wrap_io_error(directory, error))?;
         let mut storage = Self::connect(directory, options)?;
         storage.begin()?;
-        if storage.query_value::<u32>("PRAGMA user_version")? != 0 {
-            return Err(OpenError::AlreadyExists {
-                directory: directory.to_owned(),
-            });
-        }
-
-        storage.create_tables(options.key.as_ref(), SCHEMA_VERSION)?;
+        storage.create_tables(directory, options.key.as_ref())?;
         storage.initialize_copy_detection()?;
         storage.write_relay_url(relay_url)?;
         Ok(storage)
@@ -151,23 +145,6 @@ impl SqliteStorage {
     pub(crate) fn watch_commits(&self, poll_interval: Duration) -> CommitWatcher {
         let lock_path = self.wal_path.with_file_name(files::LOCK_FILE_NAME);
         CommitWatcher::new(lock_path, poll_interval)
-    }
-
-    /// Starts a transaction that the next `begin` continues, in which a write fails with
-    /// [`ReadOnlyError`]. It sees the last commit and takes no write lock. Returns [`Self::has_foreign_commit`].
-    pub(crate) fn begin_read(&self) -> Result<bool, StorageError> {
-        self.execute("BEGIN DEFERRED", ())?;
-        self.has_foreign_commit()
-            .inspect(|_| self.is_read_only.set(true))
-            .inspect_err(|_| drop(self.execute("ROLLBACK", ())))
-    }
-
-    /// Ends the transaction of [`Self::begin_read`], unless the device has used and ended it.
-    pub(crate) fn end_read(&self) {
-        if self.is_read_only.replace(false) {
-            // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
-            let _ = self.execute("ROLLBACK", ());
-        }
     }
 
     /// Starts a write transaction that the next `begin` continues. Returns false if another process
@@ -274,10 +251,7 @@ impl SqliteStorage {
 
     /// Precedes every write in a transaction.
     fn prepare_write(&self) -> Result<(), StorageError> {
-        // SQLite would upgrade the transaction, which fails for good once another process has committed.
-        if self.is_read_only.get() {
-            return Err(StorageError::Backend(Box::new(ReadOnlyError)));
-        }
+        self.require_write_access()?;
         if self.transaction_size.get().is_none() {
             self.add_checksum_column()?;
             self.advance_commit_id().map_err(convert_error)?;
@@ -300,8 +274,7 @@ impl SqliteStorage {
 
     fn roll_back_transaction(&self) {
         self.transaction_size.set(None);
-        // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
-        let _ = self.execute("ROLLBACK", ());
+        self.execute_rollback();
     }
 }
 
@@ -396,8 +369,7 @@ fn configure_connection(
     options: &StorageOptions,
 ) -> rusqlite::Result<String> {
     connection.execute_batch(CONNECTION_PRAGMAS)?;
-    let cache_kibibytes = (options.cache_bytes >> 10).min(i32::MAX as u64) as i64;
-    connection.pragma_update(None, "cache_size", -cache_kibibytes)?;
+    connection.execute_batch(&options.build_cache_pragma())?;
     // It must precede the header. On an existing database it would take the write lock.
     if connection.query_one("PRAGMA page_count", [], |row| row.get::<_, i64>(0))? == 0 {
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;

@@ -23,6 +23,13 @@ pub struct StorageOptions {
     pub cache_bytes: u64,
 }
 
+impl StorageOptions {
+    pub(super) fn build_cache_pragma(&self) -> String {
+        let cache_kibibytes = (self.cache_bytes >> 10).min(i32::MAX as u64);
+        format!("PRAGMA cache_size = -{cache_kibibytes}")
+    }
+}
+
 impl Default for StorageOptions {
     fn default() -> Self {
         Self {

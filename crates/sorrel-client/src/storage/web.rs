@@ -12,7 +12,7 @@ use sorrel_sync::{Storage, StorageError};
 
 use super::cipher::ValueCipher;
 use super::entries::classify_error;
-use super::{OpenError, ReadOnlyError, StorageOptions};
+use super::{OpenError, StorageOptions};
 
 /// Stored as `user_version`. Zero means that no device was committed yet.
 pub(super) const SCHEMA_VERSION: u32 = 1;
@@ -37,7 +37,7 @@ pub struct SqliteStorage {
     pub(super) cipher: Option<ValueCipher>,
     instance_id: Option<u128>,
     /// The open transaction is one of `begin_read`.
-    is_read_only: Cell<bool>,
+    pub(super) is_read_only: Cell<bool>,
 }
 
 /// No other process commits.
@@ -58,11 +58,7 @@ impl SqliteStorage {
     ) -> Result<Self, OpenError> {
         let mut storage = Self::connect(options)?;
         storage.begin()?;
-        if storage.query_value::<u32>("PRAGMA user_version")? != 0 {
-            let directory = directory.to_owned();
-            return Err(OpenError::AlreadyExists { directory });
-        }
-        storage.create_tables(options.key.as_ref(), SCHEMA_VERSION)?;
+        storage.create_tables(directory, options.key.as_ref())?;
         storage.update_relay_url(relay_url)?;
         Ok(storage)
     }
@@ -100,19 +96,6 @@ impl SqliteStorage {
 
     pub(crate) fn watch_commits(&self, _poll_interval: Duration) -> CommitWatcher {
         CommitWatcher
-    }
-
-    /// Starts a transaction that the next `begin` continues, in which a write fails.
-    pub(crate) fn begin_read(&self) -> Result<bool, StorageError> {
-        self.execute("BEGIN", ())?;
-        self.is_read_only.set(true);
-        Ok(false)
-    }
-
-    pub(crate) fn end_read(&self) {
-        if self.is_read_only.replace(false) {
-            let _ = self.execute("ROLLBACK", ());
-        }
     }
 
     pub(crate) fn try_begin_write(&self, _timeout: Duration) -> bool {
@@ -168,11 +151,8 @@ impl SqliteStorage {
     fn connect(options: &StorageOptions) -> Result<Self, StorageError> {
         files::register_file_system();
         let connection = Connection::open(files::DATABASE_FILE_NAME).map_err(convert_error)?;
-        let cache_kibibytes = (options.cache_bytes >> 10).min(i32::MAX as u64);
-        (connection.execute_batch(&format!(
-            "{CONNECTION_PRAGMAS} PRAGMA cache_size = -{cache_kibibytes}"
-        )))
-        .map_err(convert_error)?;
+        let pragmas = format!("{CONNECTION_PRAGMAS} {}", options.build_cache_pragma());
+        connection.execute_batch(&pragmas).map_err(convert_error)?;
         let storage = Self {
             connection,
             cipher: None,
@@ -181,13 +161,6 @@ impl SqliteStorage {
         };
         storage.limit_size(options.max_database_bytes)?;
         Ok(storage)
-    }
-
-    fn require_write_access(&self) -> Result<(), StorageError> {
-        match self.is_read_only.get() {
-            true => Err(StorageError::Backend(Box::new(ReadOnlyError))),
-            false => Ok(()),
-        }
     }
 }
 
@@ -211,8 +184,7 @@ impl Storage for SqliteStorage {
 
     fn rollback(&mut self) {
         self.is_read_only.set(false);
-        // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
-        let _ = self.execute("ROLLBACK", ());
+        self.execute_rollback();
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {

@@ -4,7 +4,7 @@
 //! divide a ring into equal arcs, each gateway covers an interval of it, its *aperture*, and a
 //! channel selects a point in that interval. The apertures start at equal distances and span a whole
 //! number of those distances, so every point is covered equally often and every node gets the same
-//! load (`journal/pods.md`).
+//! load (`journal/decisions/pods.md`).
 //!
 //! A few gateways have wide apertures. While its load is low, a worker uses only the first nodes of it.
 

@@ -60,3 +60,27 @@ async fn uploads_take_the_whole_rate_without_a_light_sender() {
     let (share, _) = run_uploads(80e6, false).await;
     assert!(share > 0.97, "share={share}");
 }
+
+/// An idle node answers at once, and a loaded one after its tick.
+#[tokio::test]
+async fn takes_the_longer_ticks_of_a_loaded_node_for_no_queue() {
+    let mut harness = VirtualRouter::start(&[0]).await;
+    let (light_id, upload_ids) = (harness.connect(), [(); 4].map(|()| harness.connect()));
+    let (mut answered_count, mut tag) = (0, 0);
+    for tick_index in 0..1_000 {
+        harness.send(light_id, tick_index, create_write(0, 100));
+        if tick_index >= 200 {
+            harness.has_alternating_delay = true;
+            for id in upload_ids {
+                answered_count += harness.take_frames(id).len();
+                while let Directive::Read = harness.poll_directive(id) {
+                    tag += 1;
+                    harness.send(id, tag, create_write(0, UPLOAD_WRITE_BYTES));
+                }
+            }
+        }
+        harness.run_ticks(1);
+        harness.take_frames(light_id);
+    }
+    assert!(answered_count > 8_000, "answered_count={answered_count}");
+}

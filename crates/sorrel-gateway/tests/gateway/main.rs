@@ -11,6 +11,7 @@ mod notifier;
 mod overload;
 mod reachability;
 mod router;
+mod saturation;
 mod slow_devices;
 mod subscriptions;
 mod sweeps;

@@ -28,6 +28,14 @@ pub struct VirtualRouter {
     /// The nodes share one queue of writes, which drains at this rate.
     pub bytes_per_s: f64,
     busy_until: Instant,
+    /// Two in five requests take two ticks, so that the mean is 14 ms instead of 10.
+    pub has_alternating_delay: bool,
+    /// The nodes answer the writes of the channels with a lower index as unavailable.
+    pub unavailable_channel_count: u8,
+    /// The time that each node takes to read a request. Pings wait behind those.
+    pub read_durations: Vec<Duration>,
+    read_until: Vec<Instant>,
+    paused_until: Vec<Instant>,
     metrics: Arc<Metrics>,
     round_trips: Vec<Duration>,
     answers: BTreeMap<Instant, Vec<(NodeId, NodeLinkFrame)>>,
@@ -54,6 +62,11 @@ impl VirtualRouter {
             service_time: Duration::ZERO,
             bytes_per_s: f64::INFINITY,
             busy_until: now,
+            has_alternating_delay: false,
+            unavailable_channel_count: 0,
+            read_durations: vec![Duration::ZERO; round_trips.len()],
+            read_until: vec![now; round_trips.len()],
+            paused_until: vec![now; round_trips.len()],
             metrics,
             round_trips,
             answers: BTreeMap::new(),
@@ -96,16 +109,29 @@ impl VirtualRouter {
         (page.get_sample(&format!("sorrel_gateway_{name}"))).unwrap_or(0.0) as usize
     }
 
+    /// A longer one than before counts as a queue, not as distance.
+    pub fn set_round_trips(&mut self, round_trip: Duration) {
+        self.round_trips.fill(round_trip);
+    }
+
+    /// The node with `index` sends nothing for `duration`.
+    pub fn pause_node(&mut self, index: usize, duration: Duration) {
+        self.paused_until[index] = self.now + duration;
+    }
+
     pub fn run_ticks(&mut self, tick_count: usize) {
         for _ in 0..tick_count {
             self.schedule_answers();
             self.now += TICK_INTERVAL;
-            for (_, answers) in self.answers.extract_if(..=self.now, |_, _| true) {
-                for (node_id, frame) in answers {
+            for answers in self.answers.range_mut(..=self.now).map(|entry| entry.1) {
+                let is_running =
+                    |(id, _): &mut (NodeId, _)| self.paused_until[id.0 as usize] <= self.now;
+                for (node_id, frame) in answers.extract_if(.., is_running) {
                     let message = codec::encode(&frame).into();
                     (self.router.handle_node_message(node_id, message, self.now)).unwrap();
                 }
             }
+            self.answers.retain(|_, answers| !answers.is_empty());
             self.router.handle_tick(self.now);
         }
     }
@@ -114,6 +140,8 @@ impl VirtualRouter {
         for (index, round_trip) in self.round_trips.iter().enumerate() {
             let messages = take_link_messages(&mut self.router, NodeId(index as u32));
             for frame in messages.iter().flat_map(|message| decode_frames(message)) {
+                let read_until = &mut self.read_until[index];
+                *read_until = self.now.max(*read_until);
                 let (delay, answer) = match frame.unwrap() {
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
                     GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
@@ -121,6 +149,11 @@ impl VirtualRouter {
                         self.busy_until =
                             self.busy_until.max(self.now) + Duration::from_secs_f64(work_s);
                         let body = match body {
+                            UpstreamBody::Write(channel, _)
+                                if channel.encapsulated_key[0] < self.unavailable_channel_count =>
+                            {
+                                DownstreamBody::Failure(Failure::Unavailable)
+                            }
                             UpstreamBody::Write(..) | UpstreamBody::SharedWrite(..) => {
                                 create_response(1)
                             }
@@ -128,14 +161,20 @@ impl VirtualRouter {
                             _ => continue,
                         };
                         self.request_counts[index] += 1;
+                        *read_until += self.read_durations[index];
+                        let is_delayed =
+                            self.has_alternating_delay && self.request_counts[index] % 5 < 2;
                         let answer = NodeLinkFrame::Forward(DownstreamFrame { tag, body });
                         (
-                            self.busy_until - self.now + *round_trip + self.service_time,
+                            self.busy_until - self.now
+                                + *round_trip
+                                + self.service_time
+                                + TICK_INTERVAL * 2 * u32::from(is_delayed),
                             answer,
                         )
                     }
                 };
-                let answers = self.answers.entry(self.now + delay).or_default();
+                let answers = self.answers.entry(*read_until + delay).or_default();
                 answers.push((NodeId(index as u32), answer));
             }
         }

@@ -219,7 +219,12 @@ async fn limits_retries_to_the_budget() {
         loop {
             tokio::select! {
                 request = harness.receive_request() => request.answer(UNAVAILABLE),
-                answer = device.receive() => break assert_eq!(answer, (tag, UNAVAILABLE)),
+                (answered_tag, body) = device.receive() => {
+                    // After a second of such failures, the gateway asks for a pause.
+                    let is_pause = started_at.elapsed().as_secs() >= 1
+                        && matches!(body, DownstreamBody::Failure(Failure::Overloaded { .. }));
+                    break assert!(answered_tag == tag && (body == UNAVAILABLE || is_pause), "{body:?}");
+                }
             }
             attempt_count += 1;
         }

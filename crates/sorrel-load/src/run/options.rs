@@ -50,20 +50,20 @@ pub struct RunOptions {
 
     /// Close a device while it is offline and has nothing to send, to fit more devices in memory
     // Off by default: a reopened device has no warm channels, so the relay sees a different load than
-    // the workload describes. For millions of devices it is worth it; see journal/load-generator.md.
+    // the workload describes. For millions of devices it is worth it; see journal/decisions/load-generator.md.
     #[arg(long)]
     pub suspend_offline_devices: bool,
 
     /// Let every connected device ping as an app in the foreground does, so that an idle one leaves a silent
     /// gateway within 30 s instead of four minutes
     // Off by default: most connections of a fleet belong to apps in the background, and these pings would
-    // overstate a gateway's CPU time. Use it when a gateway goes silent; see journal/gateway-failover.md.
+    // overstate a gateway's CPU time. Use it when a gateway goes silent; see journal/decisions/gateway-failover.md.
     #[arg(long)]
     pub foreground_devices: bool,
 
     /// Where the devices of a group first meet
     // `in-process` is not the default, because it leaves enrolment on the real relay untested. Use it
-    // for millions of devices, where it saves minutes; see journal/load-generator.md.
+    // for millions of devices, where it saves minutes; see journal/decisions/load-generator.md.
     #[arg(long, value_enum, value_name = "MODE", default_value_t = EnrolmentMode::Relay)]
     pub enrolment: EnrolmentMode,
 

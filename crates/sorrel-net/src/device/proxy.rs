@@ -74,8 +74,8 @@ impl Proxy {
             return Self::DIRECT;
         };
         let url = match url.parse::<Self>() {
-            Ok(_) => url.trim(),
-            Err(ProxyUrlError) => UNSUPPORTED_URL,
+            Ok(_) => normalize_url(&url),
+            Err(ProxyUrlError) => UNSUPPORTED_URL.into(),
         };
         let exceptions = find_value(&["NO_PROXY", "no_proxy"]).unwrap_or_default();
         let entries = exceptions
@@ -127,7 +127,7 @@ impl FromStr for Proxy {
 
     fn from_str(text: &str) -> Result<Self, ProxyUrlError> {
         // `Matcher` would end the password, or the whole authority, at the first of these characters.
-        let text = text.trim();
+        let text = &*normalize_url(text);
         let authority = text
             .split_once("://")
             .map_or(text, |(_, remainder)| remainder);
@@ -217,6 +217,14 @@ async fn open_socks_tunnel(
     (result.map(drop)).map_err(|error| io::Error::other(format!("SOCKS5 failed: {error}")))
 }
 
+/// Trims `text` and converts its scheme to lower case.
+fn normalize_url(text: &str) -> String {
+    match text.trim().split_once("://") {
+        Some((scheme, remainder)) => format!("{}://{remainder}", scheme.to_ascii_lowercase()),
+        None => text.trim().into(),
+    }
+}
+
 fn find_proxy_address(intercept: &Intercept) -> Result<HostPort, ProxyUrlError> {
     let uri = intercept.uri();
     let default_port = match uri.scheme_str() {
@@ -224,6 +232,12 @@ fn find_proxy_address(intercept: &Intercept) -> Result<HostPort, ProxyUrlError> 
         Some("socks5" | "socks5h") => DEFAULT_SOCKS_PORT,
         _ => return Err(ProxyUrlError),
     };
+    // Only a SOCKS proxy has `raw_auth`. RFC 1929 gives both parts 1 to 255 bytes.
+    let is_valid = |part: &str| (1..=255).contains(&part.len());
+    if (intercept.raw_auth()).is_some_and(|(user, password)| !is_valid(user) || !is_valid(password))
+    {
+        return Err(ProxyUrlError);
+    }
     let (host, authority) = uri.host().zip(uri.authority()).ok_or(ProxyUrlError)?;
     // `port_u16` does not tell a malformed port from an absent one.
     let port = match authority.as_str() == host {
@@ -267,6 +281,21 @@ mod tests {
             ),
             _ => None,
         })
+    }
+
+    #[test]
+    fn accepts_scheme_in_upper_case_and_refuses_socks_user_without_password() {
+        let url = "SOCKS5://proxy.example";
+        for proxy in [url.parse().unwrap(), create_environment_proxy(url)] {
+            let first_hop = find_first_hop(&proxy, "relay.example:1");
+            assert_eq!(first_hop.unwrap(), "proxy.example:1080");
+        }
+        for url in [
+            "socks5://user@proxy.example",
+            "socks5://user:@proxy.example",
+        ] {
+            assert!(url.parse::<Proxy>().is_err(), "{url}");
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 
 use super::frame_buffer::split_message;
-use super::{FrameBuffer, LinkError};
+use super::{FrameBuffer, LinkError, MAX_LINK_MESSAGE_BYTES};
 use crate::tls::{TlsBuffers, TlsSocket};
 
 /// No method blocks. After an error, drop it.
@@ -31,6 +31,10 @@ impl LinkSocket {
 
     /// See [`TlsSocket::receive`]. Take all complete messages first.
     pub fn receive(&mut self, buffers: &mut TlsBuffers) -> Result<bool, LinkError> {
+        if self.input.is_empty() {
+            // Asking for more than the rest returns to the start, which the CPU's cache may still hold.
+            let _ = self.input.try_reclaim(self.input.capacity() + 1);
+        }
         Ok(self.tls.receive(buffers, &mut self.input)?)
     }
 
@@ -39,9 +43,14 @@ impl LinkSocket {
         split_message(&mut self.input)
     }
 
-    /// Returns whether bytes of a further message have arrived.
-    pub fn has_buffered_input(&self) -> bool {
-        !self.input.is_empty()
+    /// Returns whether [`Self::next_message`] would return a message or an error.
+    pub fn has_complete_message(&self) -> bool {
+        self.input
+            .split_first_chunk()
+            .is_some_and(|(prefix, rest)| {
+                let message_bytes = u32::from_le_bytes(*prefix) as usize;
+                message_bytes <= rest.len() || message_bytes > MAX_LINK_MESSAGE_BYTES
+            })
     }
 
     /// Empties `frames` into the socket, unless an earlier batch is unsent. Then call it again after

@@ -77,7 +77,7 @@ fn start_client_config(
 
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        // On CPUs with VAES and without AVX-512, its AES-GCM is 1.8 times as fast (`journal/data-path.md`).
+        // On CPUs with VAES and without AVX-512, its AES-GCM is 1.8 times as fast (`journal/decisions/data-path.md`).
         #[cfg(feature = "server")]
         cipher_suites: rustls::crypto::ring::DEFAULT_CIPHER_SUITES.to_vec(),
         ..aws_lc_rs::default_provider()

@@ -34,8 +34,13 @@ pub struct Gateway {
 
 impl Cluster {
     pub async fn start(node_count: usize) -> Self {
+        Self::from_deployment(Deployment::create(node_count)).await
+    }
+
+    pub async fn from_deployment(deployment: Deployment) -> Self {
+        let node_count = deployment.configs.len();
         let mut cluster = Self {
-            deployment: Deployment::create(node_count),
+            deployment,
             running: (0..node_count).map(|_| None).collect(),
         };
         (0..node_count).for_each(|index| cluster.start_node(index));

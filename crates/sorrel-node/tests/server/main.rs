@@ -14,7 +14,7 @@ use sorrel_wire::mailbox::{MAX_BATCH_CELLS, WriteResponse};
 use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadKey};
 
 use crate::cluster::Cluster;
-use crate::deployment::TIMEOUT;
+use crate::deployment::{Deployment, TIMEOUT};
 
 const READ_KEY: ReadKey = ReadKey([7; 32]);
 
@@ -32,7 +32,36 @@ fn build_cells(indexes: std::ops::Range<u8>) -> Vec<Cell> {
 
 #[tokio::test]
 async fn restarted_node_catches_up_and_all_survive_a_full_restart() {
-    let mut cluster = Cluster::start(3).await;
+    check_restarts(Cluster::start(3).await).await;
+}
+
+#[tokio::test]
+async fn link_threads_survive_restarts_and_bad_input() {
+    check_restarts(start_cluster_with_link_threads().await).await;
+    check_bad_input(start_cluster_with_link_threads().await).await;
+}
+
+async fn start_cluster_with_link_threads() -> Cluster {
+    let mut deployment = Deployment::create(3);
+    for config in &mut deployment.configs {
+        (config.link_thread_percent, config.worker_threads) = (Some(0), 3.try_into().ok());
+    }
+    let cluster = Cluster::from_deployment(deployment).await;
+    let wait_for_threads = async {
+        for config in &cluster.deployment.configs {
+            let url = format!("http://{}/metrics", config.metrics_address);
+            while (fetch_page(&url).await.unwrap()).get_sample("sorrel_node_link_threads")
+                != Some(2.0)
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+    };
+    (tokio::time::timeout(TIMEOUT, wait_for_threads).await).unwrap();
+    cluster
+}
+
+async fn check_restarts(mut cluster: Cluster) {
     let mut gateway = cluster.connect_gateway(0).await;
     assert_eq!(
         gateway.append(&READ_KEY, build_cells(0..10)).await,
@@ -68,7 +97,10 @@ async fn confirms_nothing_without_a_majority() {
 
 #[tokio::test]
 async fn bad_input_fails_only_its_request_or_link() {
-    let cluster = Cluster::start(3).await;
+    check_bad_input(Cluster::start(3).await).await;
+}
+
+async fn check_bad_input(cluster: Cluster) {
     let mut gateway = cluster.connect_gateway(0).await;
     let mut broken_gateway = cluster.connect_gateway(0).await;
     broken_gateway

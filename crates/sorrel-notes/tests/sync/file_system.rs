@@ -1,7 +1,9 @@
 //! States of the file system that must destroy no version.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
 use crate::group::{Device, Group};
@@ -164,10 +166,30 @@ pub fn sends_deletion_for_move_to_trash_directory(group: &Group) {
     group.assert_converges_to(&[]);
 }
 
+pub fn fails_for_unsupported_names_unless_they_are_ignored(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("todo.md", "text");
+    for name in [&b"two\nlines"[..], b"caf\xe9"] {
+        fs::write(phone.notes.join(OsStr::from_bytes(name)), "other").unwrap();
+    }
+
+    let errors = phone.sync_with_failure();
+    assert_eq!(
+        errors.matches("--ignore-unsupported-names").count(),
+        2,
+        "{errors}"
+    );
+    phone.sync_with_arguments(&["--ignore-unsupported-names"]);
+
+    laptop.sync_notes();
+    assert_eq!(Vec::from_iter(laptop.read_notes().into_keys()), ["todo.md"]);
+}
+
 pub fn syncs_unusual_names(group: &Group) {
     let [phone, laptop, _] = &group.devices;
     let names = ["#todo#", "Chapter 1.part", "\\alpha.md"];
-    for name in names.into_iter().chain(["Icon\r", "scan.pdf.part"]) {
+    let system_names = ["Icon\r", "a/Thumbs.db", "$RECYCLE.BIN/S-1/old.md"];
+    for name in (names.into_iter().chain(system_names)).chain(["scan.pdf.part"]) {
         phone.write_note(name, "text");
     }
 

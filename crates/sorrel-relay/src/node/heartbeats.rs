@@ -75,8 +75,10 @@ pub fn handle_heartbeat(
     let needs_answer = heartbeat.is_request || !peer.is_heard() || heartbeat.map_version < version;
     peer.record_heartbeat(context.now, is_intact, heartbeat.is_receiving);
     peer.map_version = Some(heartbeat.map_version);
-    peer.space_level = heartbeat.space_level;
     peer.shared_cell_count = heartbeat.shared_summary.cell_count;
+    context
+        .peers
+        .set_space_level(node_id, heartbeat.space_level);
     if needs_answer {
         context.send_heartbeat(node_id);
     }

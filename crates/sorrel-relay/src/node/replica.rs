@@ -22,7 +22,7 @@ pub fn handle_write(
     write: &MailboxWrite,
 ) -> Result<(), StoreError> {
     let vote = compute_vote(context, subscriptions, epoch, write)?;
-    let is_promise = !matches!(vote, Vote::Refused(_) | Vote::Busy | Vote::Abstained);
+    let is_promise = !vote.is_transient() && !matches!(vote, Vote::Refused(_));
     let message = PeerMessage::Vote {
         request_id,
         epoch,
@@ -86,8 +86,11 @@ fn compute_vote(
     let entry = context.map.get_shard(shard);
     let is_writable = context.is_voter(shard) || entry.joining.contains(&context.get_node_id());
     // The fence: once a joining replica may have read from this one, older epochs store nothing.
-    if entry.epoch != epoch || !is_writable || !write.is_within_limits() {
+    if entry.epoch != epoch || !write.is_within_limits() {
         return Ok(Vote::Abstained);
+    }
+    if !is_writable {
+        return Ok(Vote::Waiting);
     }
     let range = MailboxRange::from_mailbox(write.mailbox_id);
     if context.corrupt_cells.isolated_shards.contains(&shard)

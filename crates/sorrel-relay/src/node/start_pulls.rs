@@ -53,8 +53,13 @@ impl StartPulls {
             !context.partners.is_caught_up(*shard) && context.map.get_shard(*shard).epoch == *epoch
         });
         self.queue = context.list_unpulled_shards().collect();
-        // Shards whose pulls keep timing out must not take every turn.
+        // All nodes take the shards in one order, so that the first pulls complete majorities. Those
+        // whose pulls have failed follow in random order, so that none takes every turn.
         self.queue.shuffle(&mut context.rng);
+        self.queue.sort_by_cached_key(|shard| {
+            let progress = (self.progress).get(&(*shard, context.map.get_shard(*shard).epoch));
+            (progress.is_none_or(|progress| progress.retry_at.is_none())).then_some(*shard)
+        });
         self.advance_shards(context, pulls)
     }
 

@@ -18,7 +18,7 @@ pub fn count_votes<'a>(
     if count_matches(|vote| matches!(vote, Vote::Sealed)) >= if is_seal { quorum_size } else { 1 } {
         return Some((WriteResponse::Sealed, true));
     }
-    if count_matches(|vote| !matches!(vote, Vote::Busy | Vote::Abstained)) < quorum_size {
+    if count_matches(|vote| !vote.is_transient()) < quorum_size {
         return None;
     }
     match operation {

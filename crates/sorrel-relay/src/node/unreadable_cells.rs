@@ -43,6 +43,7 @@ impl UnreadableCells {
                     shard,
                     epoch,
                     is_quorum_read: false,
+                    is_urgent: false,
                     query: SyncQuery::Exchange {
                         mailbox_id: key.mailbox_id,
                         fetch: vec![key.cell_id],

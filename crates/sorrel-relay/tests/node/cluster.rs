@@ -265,6 +265,10 @@ impl Cluster {
         self.nodes.get_mut(&index).unwrap()
     }
 
+    pub fn get_store(&self, index: u32) -> &MemoryStore {
+        self.nodes[&index].get_store()
+    }
+
     pub fn get_status(&self, index: u32) -> NodeStatus {
         self.nodes[&index].get_status()
     }

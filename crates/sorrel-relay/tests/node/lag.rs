@@ -74,6 +74,51 @@ fn no_subscription_moves_if_all_replicas_are_behind() {
 }
 
 #[test]
+fn a_lagging_replica_gives_up_its_subscriptions_gradually() {
+    let mut cluster = Cluster::start_three();
+    let tags =
+        Vec::from_iter((0..400).map(|index| cluster.subscribe(2, build_mailbox_id(index), 1)));
+    run_load(&mut cluster, &[0, 1, 0, 1], SECOND);
+    cluster.message_limits.insert(2, 2);
+    run_load(&mut cluster, &[0, 1, 0, 1], 3 * SECOND / 2);
+    let failed_count = tags
+        .iter()
+        .filter(|tag| has_failed(&cluster, **tag))
+        .count();
+    assert!(
+        (40..240).contains(&failed_count),
+        "failed_count={failed_count}"
+    );
+}
+
+#[test]
+fn a_saturated_replica_that_each_quorum_needs_applies_no_expired_write() {
+    let mut cluster = Cluster::start_three();
+    cluster.shut_down_machine(1);
+    run_load(&mut cluster, &[0], 7 * SECOND);
+    // It handles half of the writes.
+    cluster.message_limits.insert(2, 2);
+    let mut tags = Vec::new();
+    for number in 0..6_000 {
+        tags.extend(
+            (0..4).map(|index| cluster.start_append(0, build_mailbox_id(number), index..index + 1)),
+        );
+        cluster.run_for(WRITE_INTERVAL);
+    }
+    let results = Vec::from_iter(tags.iter().map(|tag| cluster.finish_write(*tag)));
+    assert!(!results.contains(&Err(Failure::Unavailable)));
+    let confirmed_count = results.iter().filter(|result| is_confirmed(result)).count();
+    assert!(
+        confirmed_count > tags.len() * 2 / 5,
+        "confirmed_count={confirmed_count}"
+    );
+
+    cluster.message_limits.clear();
+    cluster.run_for(SECOND / 2);
+    assert!(is_confirmed(&cluster.append(0, MAILBOX, 0..1)));
+}
+
+#[test]
 fn one_short_stall_moves_no_subscription() {
     let mut cluster = Cluster::start_three();
     let tag = subscribe(&mut cluster, 2);

@@ -12,6 +12,7 @@ mod malformed;
 mod map;
 mod markers;
 mod membership;
+mod overload;
 mod pods;
 mod quota;
 mod records;

@@ -112,7 +112,7 @@ fn cell_that_is_acked_during_the_majority_read_leaves_its_token() {
     };
     cluster.recorded = Some(Vec::new());
     cluster.drop_filter = |message| match message {
-        PeerMessage::SyncRequest(request) => !matches!(request.query, SyncQuery::Cells(..)),
+        PeerMessage::SyncRequest(request) => !matches!(request.query, SyncQuery::Changes(_)),
         _ => is_removal(message),
     };
     let tag = cluster.subscribe(1, MAILBOX, 10);

@@ -2,8 +2,7 @@
 //! time.
 //!
 //! A [`Simulation`] runs the production device protocol with real cryptography. An oracle checks
-//! every promise against the ground truth after each step. `docs/simulation.md` lists the faults
-//! and the checks.
+//! every promise against the ground truth after each step. `docs/testing.md` has an overview.
 //!
 //! ```
 //! use sorrel_simulator::device::{Simulation, UpdateFault};

@@ -29,6 +29,9 @@ const DIRECTORY_BYTES: usize = 16;
 /// Flips to try on one disk before it is left intact.
 const ATTEMPT_COUNT: usize = 6;
 
+/// About four of five bytes of the log files are in no frame that a start needs.
+const LOG_ATTEMPT_COUNT: usize = 60;
+
 /// The part of a store in which a bit flips.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DamageSite {
@@ -80,7 +83,11 @@ impl Cluster {
         let mut damaged_ids = Vec::new();
         for (index, node_id) in node_ids.into_iter().enumerate() {
             let disk = self.hosts[&node_id].disk.clone();
-            for _ in 0..ATTEMPT_COUNT {
+            let attempt_count = match site {
+                DamageSite::Log => LOG_ATTEMPT_COUNT,
+                _ => ATTEMPT_COUNT,
+            };
+            for _ in 0..attempt_count {
                 let Some((name, offset)) = self.select_byte(&disk, site) else {
                     continue;
                 };

@@ -2,7 +2,7 @@
 //!
 //! A [`Cluster`] runs the production router, node core and tiered store over a simulated network
 //! and file system. An oracle checks every frame of their clients against the relay's promises.
-//! `docs/relay-simulation.md` lists the faults and the checks.
+//! [`Violation`] lists the checks, and `docs/testing.md` has an overview.
 //!
 //! ```
 //! use sorrel_simulator::relay::{Cluster, ClusterOptions, MailboxIndex, Violation};

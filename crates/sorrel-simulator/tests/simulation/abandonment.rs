@@ -3,17 +3,15 @@
 use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
 use sorrel_sync::{DeviceError, InboxContent, SyncState};
 
-use crate::{assert_waiting, evict_copies, send_until_sent, wake_and_converge};
+use crate::{
+    add_restricted_device, assert_waiting, evict_copies, send_until_sent, wake_and_converge,
+};
 
 /// Returns two dormant holders and a restricted device that waits for them, three evicted blobs and a later one.
 fn create_waiting_device() -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
     let mut simulation = Simulation::from_seed(1);
     let [author, holder] = simulation.create_group();
-    let (device, link_code) = simulation.link_device();
-    simulation
-        .request_addition(author, &link_code, false)
-        .unwrap();
-    simulation.run_until_converged();
+    let device = add_restricted_device(&mut simulation, author);
     simulation.set_presence(device, Presence::Asleep);
     let mut blobs = send_until_sent(&mut simulation, author, 3);
     evict_copies(&mut simulation, device);
@@ -78,14 +76,7 @@ fn abandons_nobody_without_force() {
 fn create_devices_without_heads(has_wipe: bool) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
     let mut simulation = Simulation::from_seed(2);
     let [author] = simulation.create_group();
-    let originals = [(); 2].map(|()| {
-        let (device, link_code) = simulation.link_device();
-        simulation
-            .request_addition(author, &link_code, false)
-            .unwrap();
-        simulation.run_until_converged();
-        device
-    });
+    let originals = [(); 2].map(|()| add_restricted_device(&mut simulation, author));
     let backups = originals.map(|device| simulation.take_closed_backup(device));
     if has_wipe {
         simulation.set_presence(originals[0], Presence::Asleep);

@@ -12,7 +12,7 @@ use sorrel_workload::Workload;
 
 use crate::{
     SMALL_BLOB_BYTES, assert_inbox_after_waking, build_simulation_with_quota, list_sorted_inbox,
-    send_until_sent, wait_until_sent, wake_and_converge,
+    send_until_sent, upload_history_beside_pruner, wait_until_sent, wake_and_converge,
 };
 
 #[test]
@@ -382,17 +382,7 @@ fn storage_levels_off_and_the_space_of_removed_dormant_devices_comes_back() {
 
 #[test]
 fn does_not_count_a_holder_that_pruned_before_the_owner_of_the_copy_joined() {
-    let mut simulation = Simulation::from_seed(14);
-    let [author, pruner] = simulation.create_group();
-    // Without the acknowledgment, the author uploads its history for the new device.
-    simulation.drop_updates(pruner, author);
-    let blobs = send_until_sent(&mut simulation, author, 3);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.prune(pruner), 3);
-    simulation.set_presence(pruner, Presence::Asleep);
-    simulation.cancel_update_faults();
-    let new_device = simulation.add_dormant_device(author);
-    simulation.set_presence(pruner, Presence::Online);
+    let (mut simulation, [author, new_device], blobs) = upload_history_beside_pruner(14);
     simulation.run_sessions(60 * DAY, 30);
     assert_eq!(simulation.count_stored_cells(new_device).data_cells, 3);
 

@@ -302,3 +302,22 @@ fn uploads_beside_a_process_with_a_hung_connection() {
         simulation.set_process_count(sender, 1);
     }
 }
+
+#[test]
+fn acknowledgment_survives_a_restart_before_the_copy_that_carries_it_is_stored() {
+    let mut simulation = Simulation::from_seed(24);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    let question = simulation.send_blob(phone, b"question");
+    simulation.run_until(|simulation| simulation.list_inbox(laptop) == [question]);
+    simulation.drop_updates(laptop, phone);
+    simulation.send_blob(laptop, b"reply");
+    simulation.run_for(SECOND);
+    simulation.cancel_update_faults();
+
+    simulation.restart(laptop);
+
+    // The phone's first probe comes after 76 s.
+    simulation.run_for(30 * SECOND);
+    assert_eq!(simulation.get_blob_state(question), BlobState::Delivered);
+}

@@ -131,3 +131,28 @@ fn send_at_any_step_of_an_unforced_leave_is_refused_or_rejects_the_leave() {
     }
     assert!(queued_count > 0 && refused_count > 0);
 }
+
+/// Known issue 24.24.
+#[test]
+#[should_panic(expected = "baseless copy")]
+fn records_no_copy_of_the_new_id_of_a_backup_that_removes_its_original_at_once() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(laptop);
+    simulation.destroy(laptop);
+    simulation.wipe_relay();
+    simulation.set_presence(phone, Presence::Asleep);
+    let waiting_copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(waiting_copy);
+    simulation.destroy(waiting_copy);
+
+    let copy = simulation.restore_backup(&backup);
+    let original_id = simulation.get_device_id(copy);
+    simulation.request_removal(copy, original_id, true).unwrap();
+
+    simulation.send_blob(copy, b"note");
+    simulation.stop_faults();
+    simulation.run_until_converged_with_removals();
+}

@@ -67,6 +67,39 @@ fn prunes_after_an_acknowledgment_that_follows_blobs_without_room() {
     }
 }
 
+/// The phone has not acknowledged its last blobs when its disk fills, and never reaches the author's head.
+#[test]
+fn full_recipient_prunes_exactly_what_the_third_member_has() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        let mut blobs = simulation.send_blobs(author, 3, SMALL_BLOB_BYTES);
+        simulation.run_until(|simulation| simulation.list_inbox(phone) == blobs);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(laptop, Presence::Asleep);
+        blobs.extend(send_until_sent(&mut simulation, author, 2));
+        simulation.set_presence(phone, Presence::Online);
+        simulation.run_until(|simulation| simulation.list_inbox(phone) == blobs);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.set_disk_space(phone, DiskSpace::Low);
+        blobs.extend(simulation.send_blobs(author, 40, 20_000));
+        simulation.run_for(MINUTE);
+
+        simulation.set_presence(phone, Presence::Online);
+        simulation.run_for(2 * MINUTE);
+        assert_eq!(simulation.prune(phone), 3);
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(10 * MINUTE);
+        assert_eq!(simulation.prune(phone), 2);
+
+        simulation.set_disk_space(phone, DiskSpace::Available);
+        simulation.run_until_converged();
+        assert_eq!(simulation.list_read_blobs(phone), blobs);
+    }
+}
+
 #[test]
 fn delivers_and_evicts_with_clocks_that_are_years_wrong_and_jump() {
     let mut simulation = Simulation::from_seed(6);

@@ -9,8 +9,8 @@ use sorrel_simulator::device::{
 use sorrel_sync::{BlobState, DeviceError, Event, MAX_GROUP_DEVICES, Rejection, SyncState};
 
 use crate::{
-    SMALL_BLOB_BYTES, evict_copies, list_sorted_inbox, request_forced_removal, send_until_sent,
-    wait_until_sent, wait_until_synced, wake_and_converge,
+    SMALL_BLOB_BYTES, evict_copies, fork_roster_log, list_sorted_inbox, request_forced_removal,
+    send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge,
 };
 
 #[test]
@@ -280,11 +280,7 @@ fn reports_a_fork_when_a_lost_slot_gets_another_winner() {
     let mut simulation = Simulation::from_seed(10);
     let [phone, laptop] = simulation.create_group();
     simulation.set_presence(laptop, Presence::Asleep);
-    simulation.add_dormant_device(phone);
-    simulation.set_presence(phone, Presence::Asleep);
-    simulation.wipe_relay();
-    simulation.set_presence(laptop, Presence::Online);
-    simulation.add_dormant_device(laptop);
+    fork_roster_log(&mut simulation, [phone, laptop]);
 
     simulation.set_presence(phone, Presence::Online);
     simulation.run_sessions(14 * DAY, 14);

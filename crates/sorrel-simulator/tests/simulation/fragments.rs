@@ -1,8 +1,8 @@
 //! Incomplete messages: their acked fragments are kept while they are needed, and no longer.
 
 use sorrel_simulator::device::{
-    DeviceHandle, FaultRates, LOW_MEMORY_BLOB_BYTES, MINUTE, Presence, ProcessKind, RelayLimits,
-    SECOND, Simulation,
+    DAY, DeviceHandle, FaultRates, LOW_MEMORY_BLOB_BYTES, MINUTE, Presence, ProcessKind,
+    RelayLimits, SECOND, Simulation,
 };
 
 use crate::{
@@ -266,4 +266,30 @@ fn keeps_fragments_if_an_interim_status_follows_a_lost_head_request() {
     run_session(&mut simulation, &[recipient]);
 
     assert!(simulation.list_inbox(recipient).contains(&photo));
+}
+
+#[test]
+fn deletes_the_start_of_a_blob_that_its_restored_sender_has_never_had() {
+    for later_blob_count in [0, 1] {
+        let mut simulation = build_simulation_with_quota(9, 100);
+        let [sender, recipient] = simulation.create_group();
+        simulation.run_for(MINUTE);
+        let backup = simulation.take_closed_backup(sender);
+        simulation.set_presence(recipient, Presence::Asleep);
+        simulation.send_blobs(sender, 1, PHOTO_BYTES);
+        simulation.run_for(MINUTE);
+        simulation.destroy(sender);
+        simulation.set_presence(recipient, Presence::Online);
+        wait_until_synced(&mut simulation, recipient);
+        // Without the tokens of its original, the backup keeps its ID.
+        simulation.wipe_relay();
+        let copy = simulation.restore_snapshot(&backup);
+        simulation.send_blobs(copy, later_blob_count, NOTE_BYTES);
+        simulation.run_for(10 * MINUTE);
+        assert!(simulation.count_fragment_entries(recipient) > 0);
+
+        simulation.run_sessions(2 * DAY, 2);
+
+        assert_eq!(simulation.count_fragment_entries(recipient), 0);
+    }
 }

@@ -49,3 +49,50 @@ fn new_device_counts_no_blob_as_exclusive_that_every_member_has_received() {
 
     assert_eq!(exclusive_count, 0, "known issue: 21.220");
 }
+
+#[test]
+fn pruning_before_a_member_has_joined_proves_no_receipt_by_it() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, holder] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 5);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(author), 5);
+    simulation.set_presence(holder, Presence::Asleep);
+    // It defers the history, and acknowledges past it.
+    let dormant_device = simulation.add_device(author);
+    send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(10 * MINUTE);
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let new_device = simulation.add_device(author);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_until(|simulation| simulation.list_inbox(new_device).len() == 6);
+    simulation.destroy(holder);
+    simulation.force_removal(author, holder);
+    simulation.run_for(10 * MINUTE);
+
+    assert_eq!(simulation.get_status(new_device).exclusive_count, 5);
+}
+
+#[test]
+fn pruning_on_both_sides_of_a_backfill_proves_no_receipt_by_a_later_member() {
+    let mut simulation = Simulation::from_seed(4);
+    let [author, holder] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 5);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(author), 5);
+    simulation.set_presence(holder, Presence::Asleep);
+    let pruner = simulation.add_device(author);
+    send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_sessions(DAY, 2);
+    let pruned_counts = [holder, pruner].map(|device| simulation.prune(device));
+    assert_eq!(pruned_counts, [6, 6]);
+    simulation.set_presence(holder, Presence::Asleep);
+    simulation.force_removal(author, holder);
+
+    simulation.add_dormant_device(author);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.get_status(author).exclusive_count, 1);
+}

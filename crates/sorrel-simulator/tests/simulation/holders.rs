@@ -467,39 +467,57 @@ fn counts_the_supplier_of_recovered_blobs_that_has_lost_a_later_blob() {
     assert_eq!(simulation.prune(laptop), BLOB_COUNT as u64);
 }
 
-#[test]
-#[should_panic(expected = "known issue: 20.252")]
-fn counts_a_dormant_supplier_of_recovered_blobs_after_a_fork_has_extended_them() {
+/// Returns the exclusive blobs of a device that has recovered its history from a backup, which is now dormant,
+/// after a second backup has forked that stream at the last recovered blob.
+fn count_exclusive_after_fork(has_same_directory: bool) -> u64 {
     let (mut simulation, [phone, tablet], blobs) = create_group_with_blobs();
-    simulation.set_presence(tablet, Presence::Asleep);
     let early_backup = simulation.take_backup(phone);
+    let [supplier_original, pruner] = match has_same_directory {
+        true => [phone, tablet],
+        false => [tablet, phone],
+    };
+    assert_eq!(simulation.prune(pruner), BLOB_COUNT as u64);
     send_until_sent(&mut simulation, phone, 1);
-    let backup = simulation.take_backup(phone);
-    assert_eq!(simulation.prune(phone), BLOB_COUNT as u64);
-    simulation.force_removal(phone, tablet);
+    simulation.run_sessions(DAY, 2);
+    let backup = simulation.take_backup(supplier_original);
+    assert_eq!(simulation.prune(supplier_original), BLOB_COUNT as u64 + 1);
     let laptop = simulation.add_device(phone);
     send_until_sent(&mut simulation, phone, 1);
-    simulation.run_for(MINUTE);
+    simulation.run_sessions(DAY, 2);
     assert_eq!(simulation.prune(laptop), 2);
     simulation.destroy(phone);
+    simulation.destroy(tablet);
     let supplier = simulation.restore_backup(&backup);
     simulation.run_for(MINUTE);
+    simulation.force_removal(laptop, tablet);
+    simulation.run_for(MINUTE);
     assert!(simulation.list_inbox(laptop).ends_with(&blobs));
-    assert_eq!(simulation.get_status(laptop).exclusive_count, 0);
     simulation.set_presence(supplier, Presence::Asleep);
     let fork = simulation.restore_snapshot(&early_backup);
     let forked_blob = simulation.send_blob(fork, b"fork");
     simulation.run_for(MINUTE);
     simulation.destroy(fork);
-    simulation.force_removal(laptop, fork);
-    simulation.force_removal(laptop, phone);
+    for device in [fork, phone] {
+        simulation.force_removal(laptop, device);
+    }
     assert!(simulation.list_inbox(laptop).contains(&forked_blob));
 
     let exclusive_count = simulation.get_status(laptop).exclusive_count;
     simulation.set_presence(supplier, Presence::Online);
     simulation.run_for(MINUTE);
     assert_eq!(simulation.get_status(laptop).exclusive_count, 0);
-    assert_eq!(exclusive_count, 1, "known issue: 20.252");
+    exclusive_count
+}
+
+#[test]
+fn counts_a_dormant_supplier_of_recovered_blobs_after_a_fork_has_extended_them() {
+    assert_eq!(count_exclusive_after_fork(false), 1);
+}
+
+/// The second backup may have been restored over the supplier.
+#[test]
+fn counts_no_dormant_supplier_whose_directory_has_been_restored_again() {
+    assert_eq!(count_exclusive_after_fork(true), BLOB_COUNT as u64 + 1);
 }
 
 /// A client's `handover` times out unless `repair_steps` increases.

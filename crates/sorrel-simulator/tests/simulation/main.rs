@@ -63,6 +63,15 @@ fn restore_copy(simulation: &mut Simulation, backup: &Backup) -> DeviceHandle {
     simulation.restore_backup(backup)
 }
 
+/// Adds a device without the right to change the roster, and runs until the group has converged.
+#[track_caller]
+fn add_restricted_device(simulation: &mut Simulation, adder: DeviceHandle) -> DeviceHandle {
+    let (device, link_code) = simulation.link_device();
+    (simulation.request_addition(adder, &link_code, false)).unwrap();
+    simulation.run_until_converged();
+    device
+}
+
 /// Sends small blobs, and runs until the last is reported sent.
 #[track_caller]
 fn send_until_sent(
@@ -101,6 +110,31 @@ fn assert_inbox_after_waking(
     simulation.set_presence(device, Presence::Online);
     simulation.run_until_converged();
     assert_eq!(simulation.list_inbox(device), expected);
+}
+
+/// Returns an author, and a dormant new device for which it uploads the returned blobs. The third member has pruned them.
+fn upload_history_beside_pruner(seed: u64) -> (Simulation, [DeviceHandle; 2], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(seed);
+    let [author, pruner] = simulation.create_group();
+    // Without the acknowledgment, the author uploads its history for the new device.
+    simulation.drop_updates(pruner, author);
+    let blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.prune(pruner), 3);
+    simulation.set_presence(pruner, Presence::Asleep);
+    simulation.cancel_update_faults();
+    let new_device = simulation.add_dormant_device(author);
+    simulation.set_presence(pruner, Presence::Online);
+    (simulation, [author, new_device], blobs)
+}
+
+/// Lets `first` add a device and sleep. The relay loses that entry, and the dormant `second` claims its slot.
+fn fork_roster_log(simulation: &mut Simulation, [first, second]: [DeviceHandle; 2]) {
+    simulation.add_dormant_device(first);
+    simulation.set_presence(first, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.set_presence(second, Presence::Online);
+    simulation.add_dormant_device(second);
 }
 
 /// Runs until the other members have released every blob for `dormant_device`.

@@ -5,7 +5,9 @@ use sorrel_simulator::device::{
 };
 use sorrel_sync::BlobState;
 
-use crate::{build_simulation_with_quota, send_until_sent, wait_until_sent};
+use crate::{
+    build_simulation_with_quota, send_until_sent, upload_history_beside_pruner, wait_until_sent,
+};
 
 const QUOTA_CELLS: usize = 400;
 pub const BACKLOG_QUOTA_CELLS: usize = 4000;
@@ -206,17 +208,7 @@ fn repeats_a_redeposit_after_the_loss_of_any_shard() {
 
 #[test]
 fn deposits_spared_copies_that_the_relay_has_lost() {
-    let mut simulation = Simulation::from_seed(8);
-    let [author, pruner] = simulation.create_group();
-    // Without the acknowledgment, the author uploads its history for the owner.
-    simulation.drop_updates(pruner, author);
-    let blobs = send_until_sent(&mut simulation, author, 3);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.prune(pruner), 3);
-    simulation.set_presence(pruner, Presence::Asleep);
-    simulation.cancel_update_faults();
-    let owner = simulation.add_dormant_device(author);
-    simulation.set_presence(pruner, Presence::Online);
+    let (mut simulation, [author, owner], blobs) = upload_history_beside_pruner(8);
     simulation.run_sessions(30 * DAY, 30);
 
     simulation.wipe_relay();

@@ -5,9 +5,9 @@ use sorrel_simulator::device::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, 
 use sorrel_sync::{BlobState, DeviceError, Event, Rejection, SyncState};
 
 use crate::{
-    SMALL_BLOB_BYTES, assert_inbox_after_waking, build_simulation_with_quota, evict_copies,
-    list_sorted_inbox, request_forced_removal, send_until_sent, wait_until_synced,
-    wake_and_converge,
+    SMALL_BLOB_BYTES, add_restricted_device, assert_inbox_after_waking,
+    build_simulation_with_quota, evict_copies, list_sorted_inbox, request_forced_removal,
+    send_until_sent, wait_until_synced, wake_and_converge,
 };
 
 #[test]
@@ -120,11 +120,7 @@ fn a_device_that_removes_the_others_first_keeps_the_group_and_they_are_told() {
 fn a_device_without_the_right_to_change_the_roster_can_only_leave() {
     let mut simulation = Simulation::from_seed(5);
     let [phone] = simulation.create_group();
-    let (tablet, link_code) = simulation.link_device();
-    simulation
-        .request_addition(phone, &link_code, false)
-        .unwrap();
-    simulation.run_until_converged();
+    let tablet = add_restricted_device(&mut simulation, phone);
 
     let result = simulation.request_removal(tablet, simulation.get_device_id(phone), true);
     assert!(

@@ -244,3 +244,34 @@ fn reports_a_loss_of_unknown_size_for_a_lost_branch_beside_a_received_one() {
     assert_eq!(simulation.list_lost_blobs(dormant_device), lost_blobs);
     assert!(has_loss_of_unknown_size(&mut simulation, dormant_device));
 }
+
+#[test]
+fn asks_a_member_again_once_a_backup_answers_for_its_original() {
+    let mut simulation = Simulation::from_seed(20);
+    let [author, holder, reader] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(author);
+    simulation.set_presences(&[holder, reader], Presence::Asleep);
+    let blobs = crate::send_until_sent(&mut simulation, author, 2);
+    simulation.set_presence(author, Presence::Asleep);
+    for device in [holder, reader] {
+        simulation.damage_cell(device, blobs[0]);
+    }
+    // The holder answers that it lacks the blob, and then gets it from the author.
+    simulation.set_presences(&[holder, reader], Presence::Online);
+    simulation.run_for(10 * MINUTE);
+    simulation.set_presence(reader, Presence::Asleep);
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_until(|simulation| simulation.list_inbox(holder) == blobs);
+    simulation.set_presence(holder, Presence::Asleep);
+    simulation.destroy(author);
+    simulation.wipe_relay();
+
+    restore_copy(&mut simulation, &backup);
+    simulation.set_presence(reader, Presence::Online);
+    simulation.run_for(60 * MINUTE);
+
+    assert_eq!(simulation.list_lost_blobs(reader), []);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_until(|simulation| simulation.list_inbox(reader) == blobs);
+}

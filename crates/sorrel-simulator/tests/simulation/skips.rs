@@ -17,6 +17,21 @@ pub fn create_pruned_history(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<B
     (simulation, [author, holder, new_device], history)
 }
 
+/// Lets `new_device` run for a minute, and requires that its inbox then has only `later_blobs`.
+#[track_caller]
+fn assert_skip(simulation: &mut Simulation, new_device: DeviceHandle, later_blobs: &[BlobId]) {
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+}
+
+/// Wakes every device, and requires that the inbox of `new_device` then has the later blobs and the history, in that order.
+#[track_caller]
+fn assert_backfill(simulation: &mut Simulation, new_device: DeviceHandle, parts: [Vec<BlobId>; 2]) {
+    wake_and_converge(simulation);
+    assert_eq!(simulation.list_inbox(new_device), parts.concat());
+}
+
 #[test]
 fn delivers_later_blobs_first_and_recovers_the_history_without_a_common_session() {
     for is_author_online in [true, false] {
@@ -25,9 +40,7 @@ fn delivers_later_blobs_first_and_recovers_the_history_without_a_common_session(
         if !is_author_online {
             simulation.set_presence(author, Presence::Asleep);
         }
-        simulation.set_presence(new_device, Presence::Online);
-        simulation.run_for(MINUTE);
-        assert_eq!(simulation.list_inbox(new_device), later_blobs);
+        assert_skip(&mut simulation, new_device, &later_blobs);
         let state = simulation.get_sync_state(new_device);
         assert_eq!(
             state,
@@ -134,28 +147,20 @@ fn does_not_prune_skipped_history_on_an_aggregate_that_precedes_the_loss_report(
     let (mut simulation, [author, holder, new_device], history) = create_pruned_history(6);
     let later_blobs = send_until_sent(&mut simulation, author, 3);
     simulation.drop_updates(new_device, holder);
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert_skip(&mut simulation, new_device, &later_blobs);
     simulation.set_presence(holder, Presence::Online);
     simulation.run_sessions(DAY, 2);
 
     assert_eq!(simulation.prune(holder), 0);
 
-    wake_and_converge(&mut simulation);
-    assert_eq!(
-        simulation.list_inbox(new_device),
-        [later_blobs, history].concat()
-    );
+    assert_backfill(&mut simulation, new_device, [later_blobs, history]);
 }
 
 #[test]
 fn a_later_member_does_not_prune_the_history_that_a_dormant_one_has_skipped() {
     let (mut simulation, [author, holder, new_device], _) = create_pruned_history(7);
     let later_blobs = send_until_sent(&mut simulation, author, 3);
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert_skip(&mut simulation, new_device, &later_blobs);
     simulation.set_presence(new_device, Presence::Asleep);
     simulation.set_presence(holder, Presence::Online);
     let later_device = simulation.add_device(author);
@@ -185,10 +190,7 @@ fn does_not_skip_a_branch_that_blocks_no_blob() {
     let new_device = simulation.add_dormant_device(copy);
     let later_blobs = send_until_sent(&mut simulation, copy, 1);
 
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_for(MINUTE);
-
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert_skip(&mut simulation, new_device, &later_blobs);
     assert_waiting(&mut simulation, new_device, 1);
     wake_and_converge(&mut simulation);
     assert!((simulation.list_inbox(new_device)).contains(&unrelated_blobs[0]));
@@ -202,15 +204,8 @@ fn delivers_later_blobs_of_an_author_that_has_left() {
     simulation.run_for(MINUTE);
     simulation.force_removal(successor, author);
 
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_for(MINUTE);
-
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
-    wake_and_converge(&mut simulation);
-    assert_eq!(
-        simulation.list_inbox(new_device),
-        [later_blobs, history].concat()
-    );
+    assert_skip(&mut simulation, new_device, &later_blobs);
+    assert_backfill(&mut simulation, new_device, [later_blobs, history]);
 }
 
 #[test]
@@ -291,11 +286,7 @@ fn stays_synced_after_a_skip_if_a_copy_of_the_author_recovers_the_history_first(
     wait_until_synced(&mut simulation, new_device);
 
     assert_eq!(simulation.list_inbox(new_device), later_blobs);
-    wake_and_converge(&mut simulation);
-    assert_eq!(
-        simulation.list_inbox(new_device),
-        [later_blobs, history].concat()
-    );
+    assert_backfill(&mut simulation, new_device, [later_blobs, history]);
 }
 
 #[test]
@@ -386,15 +377,8 @@ fn skips_history_of_a_group_of_one_whose_first_cells_follow_the_join() {
     simulation.set_presences(&[author, holder], Presence::Asleep);
     let later_blobs = send_until_sent(&mut simulation, clone, 1);
 
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_for(MINUTE);
-
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
-    wake_and_converge(&mut simulation);
-    assert_eq!(
-        simulation.list_inbox(new_device),
-        [later_blobs, history].concat()
-    );
+    assert_skip(&mut simulation, new_device, &later_blobs);
+    assert_backfill(&mut simulation, new_device, [later_blobs, history]);
 }
 
 #[test]

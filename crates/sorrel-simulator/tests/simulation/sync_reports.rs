@@ -1,6 +1,8 @@
 //! The syncs of `sync_once`. The oracle checks each report, and each end of a flush.
 
-use sorrel_simulator::device::{DeviceHandle, Presence, Simulation};
+use std::collections::BTreeSet;
+
+use sorrel_simulator::device::{DeviceHandle, Presence, SECOND, Simulation};
 
 use crate::SMALL_BLOB_BYTES;
 
@@ -24,4 +26,33 @@ fn one_sync_of_each_device_delivers_a_blob() {
     }
 
     assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+/// A client's sync returns `Waiting`, and `recv` times out, unless `repair_steps` increases.
+#[test]
+fn due_blob_is_a_step_of_the_sync_although_later_blobs_open_gaps() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let mut known_ids =
+        BTreeSet::from_iter(simulation.copy_cells(laptop).iter().map(|cell| cell.id));
+    let [first, _second, third, _fourth, fifth] = [(); 5].map(|()| {
+        simulation.send_blob(phone, b"note");
+        simulation.run_for(SECOND);
+        let mut cells = simulation.copy_cells(laptop);
+        cells.retain(|cell| known_ids.insert(cell.id));
+        cells
+    });
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.delete_cells(laptop, simulation.get_epoch(laptop).unwrap());
+    simulation.restore_cells(laptop, &third);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.start_sync(laptop);
+    simulation.run_for(SECOND);
+    let step_count = simulation.get_counters(laptop).repair_steps;
+
+    simulation.restore_cells(laptop, &[fifth, first].concat());
+    simulation.run_until(|simulation| simulation.list_inbox(laptop).len() == 1);
+
+    assert!(simulation.get_counters(laptop).repair_steps > step_count);
 }

@@ -6,7 +6,8 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use sorrel_simulator::device::{
-    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
+    BlobId, DAY, DeviceHandle, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation,
+    SimulationConfig, UpdateFault,
 };
 use sorrel_sync::BlobState;
 use sorrel_workload::derive_rng;
@@ -316,4 +317,58 @@ fn the_first_blob_of_a_process_costs_one_write_per_recipient_and_one_token() {
     });
 
     assert_eq!(write_counts, [2 + 1, 2 + 1 + 2]);
+}
+
+#[test]
+fn probes_a_silent_peer_ever_less_often_with_a_short_release_after() {
+    let mut simulation = Simulation::new(SimulationConfig {
+        release_after: 2 * SECOND,
+        ..SimulationConfig::from_seed(21)
+    });
+    let [sender, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    simulation.send_blob(sender, b"note");
+
+    simulation.run_for(DAY);
+
+    let request_count = simulation.get_relay_traffic().write_requests;
+    assert!(request_count < 2000, "request_count={request_count}");
+}
+
+/// Returns the control cells for bursts of blobs in groups of 2 to 8 devices, whose writes meet `faults`.
+fn count_burst_control_cells(faults: FaultRates) -> usize {
+    let count_cells = |group_size: usize| {
+        let mut simulation = Simulation::from_seed(group_size as u64);
+        let devices = simulation.create_sized_group(group_size);
+        simulation.run_for(30 * MINUTE);
+        let initial_count = simulation.get_relay_traffic().appended.control_cells;
+        simulation.set_fault_rates(faults);
+        for &sender in devices.iter().cycle().take(20) {
+            for blob_bytes in [300, 2000, 300] {
+                simulation.send_blobs(sender, 1, blob_bytes);
+                simulation.run_for(SECOND / 5);
+            }
+            simulation.run_for(30 * SECOND);
+        }
+        simulation.run_until_converged();
+        (simulation.get_relay_traffic().appended.control_cells - initial_count) as usize
+    };
+    (2..=8).map(count_cells).sum()
+}
+
+#[test]
+fn late_and_failed_writes_at_most_double_the_control_cells() {
+    let faults = FaultRates {
+        max_request_delay: 6 * SECOND,
+        minority_write: 0.4,
+        overload: 0.15,
+        ..Default::default()
+    };
+
+    let [usual_count, count] = [Default::default(), faults].map(count_burst_control_cells);
+
+    assert!(
+        count <= 2 * usual_count,
+        "count={count} usual_count={usual_count}"
+    );
 }

@@ -8,11 +8,13 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use sorrel_store::{
-    Applied, CellIdPage, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
-    MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId,
-    ShardPage, Store, StoreConfig, StoreError, Summary, Update, UpdatePlan, Usage,
+    Applied, CellChange, CellIdPage, CellKey, CellPage, Digest, EntryState, ExportId, ImportState,
+    LogPosition, MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport,
+    ShardId, ShardPage, Store, StoreConfig, StoreError, Summary, Update, UpdatePlan, Usage,
 };
 use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+
+const MAX_CHANGE_COUNT: usize = 1024;
 
 /// A [`Store`] without I/O, threads or randomness.
 ///
@@ -51,6 +53,8 @@ struct State {
 #[derive(Debug, Clone, Default)]
 struct Mailbox {
     summary: Summary,
+    /// The last [`MAX_CHANGE_COUNT`] changes, newest first. A crash forgets them, as merges do.
+    changes: VecDeque<CellChange>,
     /// `None` is a body that fails its checksum.
     cells: BTreeMap<CellId, Option<CellBody>>,
 }
@@ -116,6 +120,7 @@ impl MemoryStore {
     pub fn crash(&mut self, surviving_count: usize) {
         self.persist_mutations(surviving_count);
         self.unsynced.clear();
+        (self.durable.mailboxes.values_mut()).for_each(|mailbox| mailbox.changes.clear());
         self.current = self.durable.clone();
         self.requested_position = self.durable.position;
         self.has_sync_failed = false;
@@ -171,6 +176,13 @@ impl MemoryStore {
     }
 }
 
+impl Mailbox {
+    fn record_change(&mut self, cell_id: CellId, was_live: bool) {
+        self.changes.truncate(MAX_CHANGE_COUNT - 1);
+        self.changes.push_front(CellChange { cell_id, was_live });
+    }
+}
+
 impl State {
     fn apply_mutation(&mut self, config: &StoreConfig, mutation: &Mutation) {
         self.position.0 += 1;
@@ -221,6 +233,7 @@ impl State {
         for cell in cells {
             let mailbox = self.mailboxes.entry(mailbox_id).or_default();
             mailbox.cells.insert(cell.id, Some(cell.body.clone()));
+            mailbox.record_change(cell.id, false);
             mailbox.summary += config.digest_key.summarize_cell(&mailbox_id, &cell.id);
             self.cell_count += 1;
         }
@@ -240,6 +253,7 @@ impl State {
             return;
         };
         if mailbox.cells.remove(&key.cell_id).is_some() {
+            mailbox.record_change(key.cell_id, true);
             mailbox.summary -= config
                 .digest_key
                 .summarize_cell(&key.mailbox_id, &key.cell_id);
@@ -514,6 +528,16 @@ impl Store for MemoryStore {
             visited_count: cell_ids.len(),
             cell_ids,
         })
+    }
+
+    fn list_cell_changes(
+        &mut self,
+        mailbox_id: &MailboxId,
+        limit: usize,
+    ) -> Result<Vec<CellChange>, StoreError> {
+        let mailbox = self.current.mailboxes.get(mailbox_id).into_iter();
+        let changes = mailbox.flat_map(|mailbox| &mailbox.changes);
+        Ok(changes.take(limit).copied().collect())
     }
 
     fn read_cells(

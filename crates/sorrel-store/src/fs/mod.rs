@@ -1,6 +1,6 @@
 //! The file operations that the store uses, so that tests can inject faults below it.
 //!
-//! The store expects only this of the system (`journal/library-contracts.md` has the sources):
+//! The store expects only this of the system (`journal/decisions/library-contracts.md` has the sources):
 //!
 //! - `fdatasync` makes a file's contents and length durable, and flushes the disk's cache. It
 //!   follows every commit, run and manifest, because direct I/O alone promises nothing.

@@ -90,6 +90,10 @@ impl ColdTier {
             0 => self.count_garbage_bytes(),
             _ => 0,
         };
+        let pressure = Pressure {
+            excluded_layer_count: first_index,
+            ..pressure
+        };
         let plan = (self.schedule).plan_merge(unix_time, &sizes, garbage_bytes, pressure)?;
         Some(MergePlan {
             start: first_index + plan.start,

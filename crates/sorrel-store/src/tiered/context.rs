@@ -40,9 +40,11 @@ impl Context {
     }
 
     /// Blocks during a flush, which needs the disk more: a late flush refuses appends within seconds.
-    /// Merges and scans call it before each read.
+    /// Merges and scans call it before each read. It does not block while only the merges are behind.
     pub fn yield_to_flush(&self) -> io::Result<()> {
-        drop(lock_mutex(&self.flush_lock));
+        if self.merge_pace.has_limit() || !self.flush_pace.has_limit() {
+            drop(lock_mutex(&self.flush_lock));
+        }
         self.check_open()
     }
 }

@@ -7,8 +7,9 @@ use super::StorageKey;
 use super::log::record::{Record, UpdateRecord, decode_record};
 use super::manifest::Manifest;
 
+pub use super::checkpoint::{INTERVAL_SHARES, MIN_STAGGERED_BYTES};
 pub use super::log_follower::LogFollower;
-pub use super::policy::{LayerSize, MergePlan, MergeSchedule, Pressure};
+pub use super::policy::{LayerSize, MAX_LEVEL, MergePlan, MergeSchedule, Pressure};
 use super::recovery::{open_log_file, replay_epoch};
 use super::run::Run;
 

@@ -12,7 +12,7 @@ use sorrel_wire::MailboxId;
 
 use super::policy::LayerSize;
 use super::run::Run;
-use super::run::filter::{FilterBlocks, FilterProbe};
+use super::run::filter::FilterProbe;
 use super::run::format::RunId;
 use crate::MailboxRange;
 
@@ -44,9 +44,6 @@ pub(super) struct Layer {
 /// Derived from the runs.
 #[derive(Default)]
 pub(super) struct LayerTotals {
-    /// The filter of the only run. Reaching it through that would cost an append two dependent cache
-    /// misses per layer.
-    pub only_filter: Option<FilterBlocks>,
     /// The fewest entries in a run without a filter.
     pub min_unfiltered_count: Option<u32>,
     /// The file and its size, if it has runs of other shards too.
@@ -103,9 +100,6 @@ impl Layer {
     /// Must follow every change of a run's filter.
     pub fn refresh_totals(&mut self) {
         let mut totals = LayerTotals::default();
-        if let [run] = &self.runs[..] {
-            totals.only_filter = run.filter.get().map(|filter| filter.blocks.clone());
-        }
         let first_run = self.runs.first().map(|run| &run.descriptor);
         totals.shared_file = first_run.and_then(|run| Some((run.file_id, run.shared_file_bytes?)));
         let unfiltered_runs = self.runs.iter().filter(|run| run.filter.get().is_none());
@@ -130,14 +124,9 @@ impl Layer {
     }
 
     /// Returns the run of `mailbox_id`, unless its filter excludes the cell of `probe`.
-    #[inline]
     pub fn probe_cell(&self, mailbox_id: &MailboxId, probe: FilterProbe) -> Option<&Arc<Run>> {
-        match &self.totals.only_filter {
-            Some(filter) if !filter.may_contain(probe) => None,
-            _ => self.find_run(mailbox_id).filter(|run| {
-                (run.filter.get()).is_none_or(|filter| filter.blocks.may_contain(probe))
-            }),
-        }
+        self.find_run(mailbox_id)
+            .filter(|run| (run.filter.get()).is_none_or(|filter| filter.blocks.may_contain(probe)))
     }
 
     /// Returns the runs that overlap `range` in ID order, each with its part of the range.

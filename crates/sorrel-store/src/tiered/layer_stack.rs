@@ -6,6 +6,7 @@ use std::cell::OnceCell;
 use std::ops::{Deref, DerefMut};
 
 use super::layer::Layer;
+use super::run::filter::FilterBlocks;
 
 /// Oldest first. Any mutable access discards the totals.
 #[derive(Default)]
@@ -16,6 +17,9 @@ pub(super) struct LayerStack {
 
 #[derive(Default)]
 pub(super) struct StackTotals {
+    /// Per layer, the filter of its only run. Reaching it through the layer and the run would cost an
+    /// append three dependent cache misses per layer.
+    pub filters: Vec<Option<FilterBlocks>>,
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that is in shared files.
     pub shared_run_bytes: u64,
@@ -31,6 +35,7 @@ pub(super) struct StackTotals {
 }
 
 impl LayerStack {
+    #[inline]
     pub fn get_totals(&self) -> &StackTotals {
         self.totals.get_or_init(|| self.compute_totals())
     }
@@ -38,6 +43,10 @@ impl LayerStack {
     fn compute_totals(&self) -> StackTotals {
         let (mut totals, mut input_count) = (StackTotals::default(), 0);
         for layer in &self.layers {
+            totals.filters.push(match layer.get_runs() {
+                [run] => run.filter.get().map(|filter| filter.blocks.clone()),
+                _ => None,
+            });
             let disk_bytes = layer.totals.disk_bytes;
             totals.disk_bytes += disk_bytes;
             totals.shared_run_bytes += layer.get_shared_file_id().map_or(0, |_| disk_bytes);

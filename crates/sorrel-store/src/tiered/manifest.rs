@@ -16,6 +16,7 @@ use super::cipher::{open_envelope, seal_envelope};
 use super::layer::LayerHeader;
 use super::log::LogEpoch;
 use super::marker::Generations;
+use super::policy::upgrade_level;
 use super::records::RecordTotals;
 use super::run::format::RunDescriptor;
 use super::version_1;
@@ -25,7 +26,7 @@ use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 const FILE_NAME: &str = "manifest";
 const COPY_FILE_NAME: &str = "manifest.copy";
 const MAGIC: &[u8; 12] = b"sorrel-store";
-/// Version of the manifest, the log and new runs. Version 3 changed only the log.
+/// Version of the manifest, the log and new runs. Version 3 changed only the log and the merge levels.
 pub(super) const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -127,11 +128,18 @@ impl Manifest {
                 1 => version_1::decode_manifest(plaintext),
                 _ => postcard::from_bytes(plaintext).ok(),
             })
-            .map(|manifest| {
-                Some(Self {
-                    is_outdated: version < FORMAT_VERSION,
-                    ..manifest
-                })
+            .map(|mut manifest| {
+                manifest.is_outdated = version < FORMAT_VERSION;
+                if version < 3 {
+                    for (header, _) in manifest
+                        .shards
+                        .iter_mut()
+                        .flat_map(|shard| &mut shard.layers)
+                    {
+                        header.level = upgrade_level(header.level);
+                    }
+                }
+                Some(manifest)
             })
             .ok_or_else(create_corruption_error)
     }

@@ -4,6 +4,7 @@
 //! of mailboxes. Nothing is sorted until a flush or a scan needs it.
 
 use foldhash::HashSet;
+use itertools::Itertools;
 use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
@@ -12,7 +13,7 @@ use super::key_hasher::KeyHasher;
 use super::marker::Marker;
 use super::records::count_record_bytes;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
-use crate::{CellKey, Record, Summary};
+use crate::{CellChange, CellKey, Record, Summary};
 
 pub(super) type Body = Box<[u8; CELL_BYTES]>;
 
@@ -28,8 +29,9 @@ pub(super) struct Memtable {
     /// The records with a seal. Every append looks here, and the set is nearly always empty.
     pub sealed_ids: HashSet<MailboxId>,
     record_bytes: usize,
-    /// Every append, including those of cells that have since been removed.
-    appends: Vec<AppendLink>,
+    /// Every append, including those of cells that have since been removed, and every removal of a
+    /// cell from an older tier.
+    links: Vec<ChangeLink>,
     body_count: usize,
     /// The shard was deleted before these changes, so older memtables and runs are void.
     pub is_after_deletion: bool,
@@ -43,10 +45,12 @@ pub(super) struct MailboxChanges {
     pub cell_count: u32,
     /// The mailbox's newest append. The list may omit cells that were removed.
     newest_index: u32,
+    /// Its newest removal of a cell from an older tier.
+    newest_removal_index: u32,
 }
 
-/// An element of a mailbox's linked list of appends.
-struct AppendLink {
+/// An element of a mailbox's linked list of appends, or of removals.
+struct ChangeLink {
     cell_id: CellId,
     previous_index: u32,
 }
@@ -64,11 +68,11 @@ pub(super) struct MailboxEditor<'a> {
     mailbox_id: MailboxId,
     hasher: &'a KeyHasher,
     entries: &'a mut EntryTable,
-    appends: &'a mut Vec<AppendLink>,
+    links: &'a mut Vec<ChangeLink>,
     body_count: &'a mut usize,
 }
 
-/// Ends a list of appends.
+/// Ends a list of [`ChangeLink`]s.
 const NO_INDEX: u32 = u32::MAX;
 
 /// Starts loading `body` into the cache.
@@ -87,6 +91,15 @@ pub(super) fn to_cell_id(sort_key: u128) -> CellId {
     CellId(sort_key.to_be_bytes())
 }
 
+#[inline]
+fn push_link(links: &mut Vec<ChangeLink>, newest_index: &mut u32, cell_id: CellId) {
+    let previous_index = std::mem::replace(newest_index, links.len() as u32);
+    links.push(ChangeLink {
+        cell_id,
+        previous_index,
+    });
+}
+
 impl Memtable {
     /// Returns about the size of its run, without the directory.
     pub fn estimate_run_bytes(&self) -> u64 {
@@ -103,7 +116,7 @@ impl Memtable {
         self.body_count * CELL_BYTES
             + self.record_bytes
             + self.records.get_entry_count() * RecordTable::ENTRY_FOOTPRINT_BYTES
-            + self.appends.len() * size_of::<AppendLink>()
+            + self.links.len() * size_of::<ChangeLink>()
             + self.entries.get_entry_count() * EntryTable::ENTRY_FOOTPRINT_BYTES
             + self.mailboxes.get_entry_count() * MailboxTable::ENTRY_FOOTPRINT_BYTES
     }
@@ -126,11 +139,30 @@ impl Memtable {
 
     /// Returns the sort keys of a mailbox's live cells and of some removed ones, in no order.
     pub fn iterate_cell_keys(&self, changes: &MailboxChanges) -> impl Iterator<Item = u128> {
-        let get_link = |index: u32| self.appends.get(index as usize);
-        std::iter::successors(get_link(changes.newest_index), move |link| {
+        (self.iterate_links(changes.newest_index)).map(|(_, cell_id)| to_sort_key(&cell_id))
+    }
+
+    /// Returns a mailbox's appends and its removals of older cells, newest first.
+    pub fn iterate_cell_changes(
+        &self,
+        changes: &MailboxChanges,
+    ) -> impl Iterator<Item = CellChange> {
+        let iterate_list = |newest_index, was_live| {
+            (self.iterate_links(newest_index))
+                .map(move |(index, cell_id)| (index, CellChange { cell_id, was_live }))
+        };
+        let removals = iterate_list(changes.newest_removal_index, true);
+        iterate_list(changes.newest_index, false)
+            .merge_by(removals, |append, removal| append.0 > removal.0)
+            .map(|(_, change)| change)
+    }
+
+    fn iterate_links(&self, newest_index: u32) -> impl Iterator<Item = (u32, CellId)> {
+        let get_link = |index: u32| Some((index, self.links.get(index as usize)?));
+        std::iter::successors(get_link(newest_index), move |(_, link)| {
             get_link(link.previous_index)
         })
-        .map(|link| to_sort_key(&link.cell_id))
+        .map(|(index, link)| (index, link.cell_id))
     }
 
     /// `get_summary` supplies the summary of a mailbox that has no changes yet.
@@ -144,6 +176,7 @@ impl Memtable {
             summary: get_summary(),
             cell_count: 0,
             newest_index: NO_INDEX,
+            newest_removal_index: NO_INDEX,
         };
         let hash_mailbox = |mailbox_id: &MailboxId| hasher.hash_mailbox(mailbox_id);
         MailboxEditor {
@@ -156,7 +189,7 @@ impl Memtable {
             mailbox_id,
             hasher,
             entries: &mut self.entries,
-            appends: &mut self.appends,
+            links: &mut self.links,
             body_count: &mut self.body_count,
         }
     }
@@ -190,8 +223,8 @@ impl Memtable {
         self.entries
             .drain_values(|entry| spare_bodies.extend(entry.body));
         self.mailboxes.drain_values(drop);
-        self.appends.shrink_to(2 * self.appends.len());
-        self.appends.clear();
+        self.links.shrink_to(2 * self.links.len());
+        self.links.clear();
         self.records.drain_values(drop);
         self.sealed_ids = HashSet::default();
         self.record_bytes = 0;
@@ -208,12 +241,7 @@ impl MailboxEditor<'_> {
         self.changes.summary += summary;
         self.changes.cell_count += 1;
         *self.body_count += 1;
-        let previous_index =
-            std::mem::replace(&mut self.changes.newest_index, self.appends.len() as u32);
-        self.appends.push(AppendLink {
-            cell_id,
-            previous_index,
-        });
+        push_link(self.links, &mut self.changes.newest_index, cell_id);
     }
 
     /// Returns the cell's body, if this memtable held it.
@@ -236,6 +264,8 @@ impl MailboxEditor<'_> {
             if self.changes.cell_count == 0 {
                 self.changes.newest_index = NO_INDEX;
             }
+        } else if was_live {
+            push_link(self.links, &mut self.changes.newest_removal_index, cell_id);
         }
         body
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::TieredStore;
-use super::policy::{MAX_LAYER_COUNT, SpacePressure};
+use super::policy::{BACKLOG_LAYER_COUNT, SpacePressure};
 
 /// A flush takes this fraction of the time in which its cells arrived.
 const FLUSH_TIME_SHARE: f64 = 0.25;
@@ -31,6 +31,10 @@ pub(super) struct Pace {
 impl Pace {
     pub fn remove_limit(&self) {
         self.set_limit(0);
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.bytes_per_second.load(Ordering::Relaxed) > 0
     }
 
     /// Returns the pause after a write of `byte_count` bytes.
@@ -67,7 +71,7 @@ impl TieredStore {
 
     pub(super) fn update_merge_pace(&self) {
         let status = self.measure_merges();
-        let is_behind = status.max_layer_count >= MAX_LAYER_COUNT as u64 / 2
+        let is_behind = status.max_layer_count >= BACKLOG_LAYER_COUNT as u64
             || self.space.get_pressure() == SpacePressure::High;
         let rate = MIN_MERGE_BYTES_PER_SECOND + status.debt_bytes / DEBT_DURATION.as_secs();
         (self.context.merge_pace).set_limit(if is_behind { 0 } else { rate });

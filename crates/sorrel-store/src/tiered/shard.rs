@@ -113,24 +113,17 @@ impl Shard {
         if !update.append.is_empty() {
             self.cold.summaries.prefetch_row(mailbox_key);
         }
-        let prefetch_entry = |cell_id| {
+        for cell_id in update.remove.iter().take(MAX_PREFETCH_CELLS) {
             let hash = hasher.hash_cell(mailbox_id, cell_id);
             for memtable in std::iter::once(&self.active).chain(frozen_memtable) {
                 memtable.entries.prefetch_slot(hash);
             }
-            hash
-        };
-        for cell_id in update.remove.iter().take(MAX_PREFETCH_CELLS) {
-            prefetch_entry(cell_id);
         }
         for cell in update.append {
-            let hash = prefetch_entry(&cell.id);
-            for filter in self
-                .cold
-                .layers
-                .iter()
-                .flat_map(|layer| &layer.totals.only_filter)
-            {
+            let hash = hasher.hash_cell(mailbox_id, &cell.id);
+            self.active.entries.prefetch_slot(hash);
+            frozen_memtable.inspect(|memtable| memtable.entries.prefetch_tags(hash));
+            for filter in self.cold.layers.get_totals().filters.iter().flatten() {
                 filter.prefetch_block(hash);
             }
         }

@@ -12,13 +12,15 @@ use super::key_hasher::KeyHasher;
 use super::layer::Layer;
 use super::marker::Marker;
 use super::memtable::{Memtable, to_cell_id, to_sort_key};
-use super::run::Run;
 use super::run::filter::FilterProbe;
 use super::run::format::{Entry, decode_entry};
 use super::run::page_cache::{PageCache, add_searches};
+use super::run::{MailboxEntries, Run};
 use super::shard::Shard;
 use super::state::State;
-use crate::{CellIdPage, CellKey, CellPage, EntryState, MIN_SCAN_ENTRIES, Prefetch, StoreError};
+use crate::{
+    CellChange, CellIdPage, CellKey, CellPage, EntryState, MIN_SCAN_ENTRIES, Prefetch, StoreError,
+};
 
 /// Most unrequested bodies that one read may span, which is cheaper than a second read.
 const MAX_GAP_BODIES: u32 = 3;
@@ -53,12 +55,27 @@ struct Candidate {
     key: u128,
     /// False for a marker.
     is_cell: bool,
+    /// [`usize::MAX`] for a memtable.
+    layer_index: usize,
+}
+
+/// A mailbox's tiers, newest first.
+#[derive(Default)]
+struct Scan<'a> {
+    /// The next key of each tier that has cells, and the rest.
+    tiers: Vec<(Option<Candidate>, Candidates<'a>)>,
+    /// The layers that have only markers of the mailbox.
+    marker_indexes: Vec<usize>,
 }
 
 /// The keys of one tier's entries in ascending order. In a memtable a key may repeat.
 enum Candidates<'a> {
     Memory(BinaryHeap<Reverse<u128>>),
-    Run(&'a Run, Range<u32>),
+    Run {
+        run: &'a Run,
+        layer_index: usize,
+        indexes: Range<u32>,
+    },
 }
 
 impl<'a> MailboxView<'a> {
@@ -127,7 +144,10 @@ impl<'a> MailboxView<'a> {
         let Some(first_key) = first_key.filter(|_| limit.min(cell_count) > 0) else {
             return Ok(page);
         };
-        let mut tiers = self.open_candidates(first_key)?;
+        let Scan {
+            mut tiers,
+            marker_indexes,
+        } = self.open_scan(first_key)?;
         page.cell_ids.reserve(limit.min(cell_count));
         let mut last_id = None;
         while page.cell_ids.len() < cell_count
@@ -140,20 +160,78 @@ impl<'a> MailboxView<'a> {
                 page.resume_after = last_id;
                 break;
             }
-            let mut has_cell = false;
+            let mut newest = None;
             for (head, candidates) in &mut tiers {
                 while let Some(candidate) = head.filter(|candidate| candidate.key == key) {
-                    has_cell |= candidate.is_cell;
+                    newest.get_or_insert(candidate);
                     page.visited_count += 1;
                     *head = candidates.read_candidate(self.page_cache)?;
                 }
             }
             let cell_id = *last_id.insert(to_cell_id(key));
-            if has_cell && self.get_state(&cell_id)? == EntryState::Live {
+            if let Some(candidate) = newest.filter(|candidate| candidate.is_cell)
+                && self.is_live(candidate, &marker_indexes)?
+            {
                 page.cell_ids.push(cell_id);
             }
         }
         Ok(page)
+    }
+
+    /// Returns whether the newest of a scan's entries for a cell is live. Only the tiers whose markers
+    /// the scan omits can hide it: the memtables, and the layers at `marker_indexes`.
+    fn is_live(
+        &mut self,
+        candidate: Candidate,
+        marker_indexes: &[usize],
+    ) -> Result<bool, StoreError> {
+        let newer_indexes =
+            (marker_indexes.iter().copied()).take_while(|index| *index > candidate.layer_index);
+        Ok(
+            match self.locate_among(&to_cell_id(candidate.key), newer_indexes)? {
+                Location::Removed(_) => false,
+                Location::Memory(_) | Location::Run { .. } | Location::Absent => true,
+            },
+        )
+    }
+
+    /// Lists the tiers newest first. A run has no order of arrival, so it is listed whole or not at all.
+    pub fn list_cell_changes(&mut self, limit: usize) -> Result<Vec<CellChange>, StoreError> {
+        let (mailbox_id, mut changes) = (&self.mailbox_id, Vec::new());
+        for memtable in self.memtables.iter().flatten() {
+            if let Some(mailbox) = memtable.find_mailbox(self.hasher, mailbox_id) {
+                let room = limit - changes.len();
+                changes.extend(memtable.iterate_cell_changes(mailbox).take(room));
+            }
+        }
+        let mut room = limit - changes.len();
+        for layer in self.layers.iter().rev() {
+            let Some(run) = layer.find_run(mailbox_id) else {
+                continue;
+            };
+            let mut indexes = (run.find_mailbox(mailbox_id)).map_or(0..0, |found| found.indexes);
+            if room == 0 || indexes.len() > room {
+                break;
+            }
+            room -= indexes.len();
+            while !indexes.is_empty() {
+                let entries = match self.page_cache.read_entries(run, indexes.clone()) {
+                    Ok(entries) => entries,
+                    Err(error) => return Err(self.describe_index_miss(error)),
+                };
+                indexes.start += entries.len() as u32;
+                for (key, entry) in entries.iter().map(decode_entry) {
+                    let was_live = match entry {
+                        Entry::Cell { .. } => false,
+                        Entry::Marker(marker) if marker.is_shadowing => true,
+                        Entry::Marker(_) => continue,
+                    };
+                    let cell_id = to_cell_id(key);
+                    changes.push(CellChange { cell_id, was_live });
+                }
+            }
+        }
+        Ok(changes)
     }
 
     pub fn read_cells(&mut self, cell_ids: &[CellId]) -> Result<CellPage, StoreError> {
@@ -279,6 +357,16 @@ impl<'a> MailboxView<'a> {
     }
 
     fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
+        self.locate_among(cell_id, (0..self.layers.len()).rev())
+    }
+
+    /// Searches the memtables, and then the layers at `layer_indexes`.
+    #[inline]
+    fn locate_among(
+        &mut self,
+        cell_id: &CellId,
+        layer_indexes: impl Iterator<Item = usize>,
+    ) -> Result<Location<'a>, StoreError> {
         let key = CellKey {
             mailbox_id: self.mailbox_id,
             cell_id: *cell_id,
@@ -293,8 +381,10 @@ impl<'a> MailboxView<'a> {
             }
         }
         let probe = FilterProbe::from_hash(hash);
-        for (layer_index, layer) in self.layers.iter().enumerate().rev() {
-            if let Some(run) = layer.probe_cell(&self.mailbox_id, probe)
+        let filters = &self.shard.cold.layers.get_totals().filters;
+        for layer_index in layer_indexes {
+            if (filters[layer_index].as_ref()).is_none_or(|filter| filter.may_contain(probe))
+                && let Some(run) = self.layers[layer_index].probe_cell(&self.mailbox_id, probe)
                 && let Some(entries) = run.find_mailbox(&self.mailbox_id)
                 && let Some(entry) = self
                     .page_cache
@@ -313,19 +403,16 @@ impl<'a> MailboxView<'a> {
         Ok(Location::Absent)
     }
 
-    /// Returns each tier's first key from `first_key` on, and the rest.
-    fn open_candidates(
-        &mut self,
-        first_key: u128,
-    ) -> Result<Vec<(Option<Candidate>, Candidates<'a>)>, StoreError> {
-        let mut tiers = Vec::new();
+    fn open_scan(&mut self, first_key: u128) -> Result<Scan<'a>, StoreError> {
+        let mut scan = Scan::default();
         let mut layers = self.layers;
         for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
             if let Some(changes) = memtable.find_mailbox(self.hasher, &self.mailbox_id) {
                 let keys = memtable
                     .iterate_cell_keys(changes)
                     .filter(|key| *key >= first_key);
-                tiers.push((None, Candidates::Memory(keys.map(Reverse).collect())));
+                scan.tiers
+                    .push((None, Candidates::Memory(keys.map(Reverse).collect())));
                 // The common case for an online device: its runs hold only tombstones and garbage.
                 if age == 0 && u64::from(changes.cell_count) == changes.summary.cell_count {
                     layers = &[];
@@ -333,24 +420,34 @@ impl<'a> MailboxView<'a> {
                 }
             }
         }
-        for run in layers
-            .iter()
-            .filter_map(|layer| layer.find_run(&self.mailbox_id))
-        {
-            if let Some(entries) = run
-                .find_mailbox(&self.mailbox_id)
-                .filter(|entries| entries.has_cells)
-            {
-                let start =
-                    self.page_cache
-                        .find_lower_bound(run, entries.indexes.clone(), first_key)?;
-                tiers.push((None, Candidates::Run(run, start..entries.indexes.end)));
+        for (layer_index, layer) in layers.iter().enumerate().rev() {
+            let Some(run) = layer.find_run(&self.mailbox_id) else {
+                continue;
+            };
+            match run.find_mailbox(&self.mailbox_id) {
+                Some(MailboxEntries {
+                    mut indexes,
+                    has_cells: true,
+                }) => {
+                    indexes.start =
+                        (self.page_cache).find_lower_bound(run, indexes.clone(), first_key)?;
+                    scan.tiers.push((
+                        None,
+                        Candidates::Run {
+                            run,
+                            layer_index,
+                            indexes,
+                        },
+                    ));
+                }
+                Some(_) => scan.marker_indexes.push(layer_index),
+                None => {}
             }
         }
-        for (head, candidates) in &mut tiers {
+        for (head, candidates) in &mut scan.tiers {
             *head = candidates.read_candidate(self.page_cache)?;
         }
-        Ok(tiers)
+        Ok(scan)
     }
 }
 
@@ -360,13 +457,25 @@ impl Candidates<'_> {
         page_cache: &mut PageCache,
     ) -> Result<Option<Candidate>, StoreError> {
         Ok(match self {
-            Self::Memory(keys) => (keys.pop()).map(|Reverse(key)| Candidate { key, is_cell: true }),
-            Self::Run(_, indexes) if indexes.start == indexes.end => None,
-            Self::Run(run, indexes) => {
+            Self::Memory(keys) => (keys.pop()).map(|Reverse(key)| Candidate {
+                key,
+                is_cell: true,
+                layer_index: usize::MAX,
+            }),
+            Self::Run { indexes, .. } if indexes.start == indexes.end => None,
+            Self::Run {
+                run,
+                layer_index,
+                indexes,
+            } => {
                 let (key, entry) = decode_entry(&page_cache.read_entries(run, indexes.clone())?[0]);
                 indexes.start += 1;
                 let is_cell = matches!(entry, Entry::Cell { .. });
-                Some(Candidate { key, is_cell })
+                Some(Candidate {
+                    key,
+                    is_cell,
+                    layer_index: *layer_index,
+                })
             }
         })
     }

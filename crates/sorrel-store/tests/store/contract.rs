@@ -8,8 +8,8 @@ use crate::common::{
     wait_until_durable,
 };
 use sorrel_store::{
-    CellKey, EntryState, MailboxRange, Store, StoreError, StoreOptions, Summary, TieredStore,
-    Update,
+    CellChange, CellKey, EntryState, MailboxRange, Store, StoreError, StoreOptions, Summary,
+    TieredStore, Update,
 };
 use sorrel_store_fakes::MemoryStore;
 use tempfile::TempDir;
@@ -93,7 +93,33 @@ define_contract_tests!(
     discarded_cell_can_be_stored_again,
     paged_scan_and_scrub_visit_every_cell_once,
     matches_the_model_across_restarts,
+    lists_the_newest_changes_first,
 );
+
+fn lists_the_newest_changes_first(mut fixture: impl Fixture) {
+    let (store, mailbox_id) = (fixture.get_store(), create_mailbox_id(0));
+    let cells = Vec::from_iter((0..43).map(create_cell));
+    let mut apply_update = |append, remove, has_checkpoint: bool| {
+        let appends = Update::from_appends(mailbox_id, append);
+        store.apply_update(Update { remove, ..appends }).unwrap();
+        has_checkpoint.then(|| store.write_checkpoint().unwrap());
+    };
+    let removed_ids = [cells[7].id];
+    apply_update(&cells[..41], &[], true);
+    apply_update(&cells[41..42], &[], false);
+    apply_update(&[], &removed_ids, false);
+    apply_update(&cells[42..], &[], false);
+
+    let expected = [(42, false), (7, true), (41, false)].map(|(index, was_live)| {
+        let cell_id = cells[index].id;
+        CellChange { cell_id, was_live }
+    });
+    for limit in 0..=3 {
+        let changes = store.list_cell_changes(&mailbox_id, limit).unwrap();
+        assert_eq!(changes, expected[..limit]);
+    }
+    assert_eq!(store.list_cell_changes(&mailbox_id, 50).unwrap().len(), 44);
+}
 
 fn duplicate_waits_for_the_original_write(mut fixture: impl Fixture) {
     let store = fixture.get_store();

@@ -9,6 +9,7 @@ mod crashes;
 mod fixtures;
 mod io_events;
 mod layout;
+mod merge_backlog;
 mod merge_space;
 mod merges;
 mod node;

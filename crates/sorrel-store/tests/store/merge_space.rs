@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_store::executor::TaskQueue;
-use sorrel_store::{ShardId, Store, StoreConfig, StoreOptions};
+use sorrel_store::{ShardId, Store, StoreConfig, StoreError, StoreOptions};
 
 use crate::common::{SHARD_COUNT, create_config, create_mailbox_id};
 use crate::node::Node;
@@ -244,4 +244,53 @@ fn small_live_runs_do_not_keep_a_shared_file_after_another_program_has_competed(
     }
     node.run_seconds(10);
     assert!(node.disk.get_used_bytes() < initial_bytes - (1 << 20));
+}
+
+/// Fills the disk, and removes 900 cells of each shard from the second of two layers. Returns the
+/// bytes that this frees.
+fn remove_newer_layers(older_cell_count: u32) -> u64 {
+    let mut node = create_node_with_shared_file(older_cell_count);
+    let cell_indexes = older_cell_count..older_cell_count + 900;
+    for mailbox_index in list_mailbox_indexes() {
+        for index in cell_indexes.clone() {
+            node.append_cells(mailbox_index, index..index + 1).unwrap();
+        }
+    }
+    node.store.write_checkpoint().unwrap();
+    set_free_bytes(&node, 0);
+    let initial_bytes = node.disk.get_used_bytes();
+    for mailbox_index in list_mailbox_indexes() {
+        (node.remove_cells(mailbox_index, cell_indexes.clone())).unwrap();
+    }
+    node.run_seconds(400);
+    initial_bytes.saturating_sub(node.disk.get_used_bytes())
+}
+
+#[test]
+#[should_panic(expected = "known issue 20.304")]
+fn removals_free_space_on_a_filled_disk_beside_more_live_cells_than_the_reserve_holds() {
+    assert!(remove_newer_layers(10) > 1 << 20);
+    assert!(remove_newer_layers(1000) > 1 << 20, "known issue 20.304");
+}
+
+/// Fills the disk, and then removes 1,500 cells in commits of five.
+fn remove_in_small_commits(is_flushed: bool) -> Result<(), StoreError> {
+    let mut node = Node::create(create_reserve_options());
+    for first in (0..1500).step_by(50) {
+        node.append_cells(0, first..first + 50).unwrap();
+    }
+    node.run_seconds(if is_flushed { 11 } else { 1 });
+    set_free_bytes(&node, 0);
+    for first in (0..1500).step_by(5) {
+        node.remove_cells(0, first..first + 5)?;
+        node.run_interval(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 20.232")]
+fn removals_continue_on_a_filled_disk_while_a_flush_exceeds_the_reserve() {
+    remove_in_small_commits(true).unwrap();
+    remove_in_small_commits(false).expect("known issue 20.232");
 }

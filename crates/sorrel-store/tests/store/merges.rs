@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use sorrel_store::executor::{Executor, TaskQueue};
-use sorrel_store::inspect::{LayerSize, MergeSchedule, Pressure};
-use sorrel_store::{ReadMode, ShardId, Store, StoreError, StoreOptions, Update};
-use sorrel_store_fakes::MemoryStore;
+use sorrel_store::inspect::{LayerSize, MAX_LEVEL, MergeSchedule, Pressure};
+use sorrel_store::{ReadMode, ShardId, Store, StoreConfig, StoreError, StoreOptions, Update};
+use sorrel_store_fakes::{MemoryStore, SimulatedFileSystem};
 
 use crate::common::{
     Operation, assert_same_contents, create_cell, create_config, create_mailbox_id, create_record,
@@ -217,40 +217,137 @@ fn disk_filled_within_one_checkpoint_can_still_be_emptied() {
     assert!(node.disk.get_used_bytes() < live_bytes * 13 / 10);
 }
 
-/// A node with 13 shards receives 1,550 lasting cells per second. The log and the flush count as two.
-#[test]
-fn schedule_bounds_writes_and_layers_at_the_production_rate() {
+/// Returns the writes per cell and the most layers of a node that has 13 of the cluster's shards, and
+/// receives 1,550 lasting cells per second. The log and the flush count as two writes.
+fn simulate_schedule(node_bytes: f64, cluster_shard_count: u32) -> (f64, usize) {
     const FLUSH_BYTES: u64 = 1550 * 1060 * 10 / 13;
-    let options = StoreOptions::default();
+    let config = StoreConfig {
+        layout: cluster_shard_count.try_into().unwrap(),
+        ..create_config()
+    };
     let pressure = Pressure {
         shard_count: 13,
+        flush_bytes_per_second: 1550.0 * 1060.0,
         ..Pressure::default()
     };
-    let [young_count, old_count] = [0.64e12, 6.4e12].map(|node_bytes: f64| {
-        let live_bytes = (node_bytes / 13.0) as u64;
-        let mut schedule = MergeSchedule::new(&create_config(), &options, ShardId(0));
-        let create_layer = |disk_bytes, level| LayerSize {
-            disk_bytes,
-            level,
-            is_in_shared_file: disk_bytes == FLUSH_BYTES,
-        };
-        let (mut layers, mut merged_bytes) = (vec![create_layer(live_bytes, 3)], 0);
-        let flush_count = 8 * WEEK.as_secs() / 10;
-        for index in 0..flush_count {
-            layers.push(create_layer(FLUSH_BYTES, 0));
-            let garbage_bytes =
-                layers.iter().map(|layer| layer.disk_bytes).sum::<u64>() - live_bytes;
-            let now = Duration::from_secs(10 * index);
-            if let Some(plan) = schedule.plan_merge(now, &layers, garbage_bytes, pressure) {
-                let inputs = layers.drain(plan.start..).map(|layer| layer.disk_bytes);
-                let output_bytes = inputs.sum::<u64>().min(live_bytes);
-                layers.push(create_layer(output_bytes, plan.level));
-                merged_bytes += output_bytes;
-            }
-            assert!(layers.len() <= 5, "{layers:?}");
+    let live_bytes = (node_bytes / 13.0) as u64;
+    let mut schedule = MergeSchedule::new(&config, &StoreOptions::default(), ShardId(0));
+    let create_layer = |disk_bytes, level| LayerSize {
+        disk_bytes,
+        level,
+        is_in_shared_file: disk_bytes == FLUSH_BYTES,
+    };
+    let mut layers = vec![create_layer(live_bytes, MAX_LEVEL)];
+    let (mut merged_bytes, mut max_layer_count) = (0, 0);
+    let flush_count = 8 * WEEK.as_secs() / 10;
+    for index in 0..flush_count {
+        layers.push(create_layer(FLUSH_BYTES, 0));
+        let garbage_bytes = layers.iter().map(|layer| layer.disk_bytes).sum::<u64>() - live_bytes;
+        let now = Duration::from_secs(10 * index);
+        if let Some(plan) = schedule.plan_merge(now, &layers, garbage_bytes, pressure) {
+            let inputs = layers.drain(plan.start..).map(|layer| layer.disk_bytes);
+            let output_bytes = inputs.sum::<u64>().min(live_bytes);
+            layers.push(create_layer(output_bytes, plan.level));
+            merged_bytes += output_bytes;
         }
-        2.0 + merged_bytes as f64 / (flush_count * FLUSH_BYTES) as f64
-    });
-    println!("writes per cell: {young_count:.1} at 0.64 TB, {old_count:.1} at 6.4 TB");
-    assert!(old_count < 1.5 * young_count);
+        max_layer_count = max_layer_count.max(layers.len());
+    }
+    (
+        2.0 + merged_bytes as f64 / (flush_count * FLUSH_BYTES) as f64,
+        max_layer_count,
+    )
+}
+
+#[test]
+fn schedule_bounds_writes_and_layers_of_a_quiet_cluster() {
+    let [young, old] = [0.64e12, 6.4e12].map(|node_bytes| simulate_schedule(node_bytes, 16));
+    println!("{young:?} {old:?}");
+    assert!(
+        old.0 < 1.5 * young.0 && old.1.max(young.1) <= 5,
+        "{young:?} {old:?}"
+    );
+}
+
+#[test]
+fn busy_cluster_rewrites_a_cell_less_often_with_bounded_layers() {
+    for node_bytes in [0.64e12, 6.4e12] {
+        let [quiet, busy] = [16, 128].map(|shard_count| simulate_schedule(node_bytes, shard_count));
+        println!("{quiet:?} {busy:?}");
+        assert!(busy.0 < quiet.0 - 15.0 && busy.1 < 12, "{quiet:?} {busy:?}");
+    }
+}
+
+const BATCHED_MAILBOX_COUNT: u32 = 600;
+
+fn open_node_with_many_shards(disk: SimulatedFileSystem, seed: u64) -> Node {
+    let config = StoreConfig {
+        layout: 512.try_into().unwrap(),
+        ..create_config()
+    };
+    Node::open_with_config(disk, config, StoreOptions::default(), seed).unwrap()
+}
+
+/// Returns a node whose shards are about to merge their two layers in one batch, and the name of the older file.
+fn create_node_with_batch() -> (Node, String) {
+    let mut node = open_node_with_many_shards(SimulatedFileSystem::default(), 0);
+    (0..BATCHED_MAILBOX_COUNT).for_each(|index| _ = node.append_cells(index, 0..2).unwrap());
+    node.store.write_checkpoint().unwrap();
+    let [older_name] = node.list_run_names().try_into().unwrap();
+    for index in 0..BATCHED_MAILBOX_COUNT {
+        node.append_cells(index, 2..3).unwrap();
+        node.remove_cells(index, 0..1).unwrap();
+    }
+    node.store.request_sync();
+    while !node.executor.has_task(TaskQueue::Merge) || node.list_run_names().len() < 2 {
+        node.run_second_without(TaskQueue::Merge);
+    }
+    (node, older_name)
+}
+
+/// Returns the number of mailboxes that have exactly the cells that [`create_node_with_batch`] left.
+fn count_intact_mailboxes(node: &mut Node) -> u32 {
+    let cells = [0, 1, 2].map(create_cell);
+    let is_intact = |index: &u32| {
+        let cell_ids = cells.each_ref().map(|cell| cell.id);
+        let page = node.store.read_cells(&create_mailbox_id(*index), &cell_ids);
+        page.is_ok_and(|page| page.cells == cells[1..])
+    };
+    (0..BATCHED_MAILBOX_COUNT).filter(is_intact).count() as u32
+}
+
+#[test]
+fn batch_of_merges_survives_a_power_loss_and_frees_its_file() {
+    for operation_count in [0, 1, 100, u64::MAX]
+        .into_iter()
+        .chain((2..2500).step_by(499))
+    {
+        let (mut node, _) = create_node_with_batch();
+        node.disk.fail_after_operations(Some(operation_count));
+        for second in 1..6 {
+            node.executor.wait_for_tasks();
+            (node
+                .store
+                .run_maintenance(node.now + Duration::from_secs(second)))
+            .ok();
+        }
+        let mut node =
+            open_node_with_many_shards(node.disk.recover_after_power_loss(operation_count), 1);
+        assert_eq!(count_intact_mailboxes(&mut node), BATCHED_MAILBOX_COUNT);
+        node.run_seconds(200);
+        let usage = node.store.get_usage();
+        assert_eq!(usage.merges.run_count, node.list_run_names().len() as u64);
+        assert_eq!(count_intact_mailboxes(&mut node), BATCHED_MAILBOX_COUNT);
+    }
+}
+
+#[test]
+fn damaged_input_of_a_batch_stops_only_the_merge_of_its_shard() {
+    let (mut node, older_name) = create_node_with_batch();
+    let directory_offset = node.disk.read_files()[&older_name].len() - 1;
+    assert!(node.disk.flip_bit(&older_name, directory_offset));
+    node.run_seconds(30);
+    assert_eq!(node.store.list_faulty_shards().len(), 1);
+    let debt_bytes = node.store.get_usage().merges.debt_bytes;
+    assert!(debt_bytes == 0, "debt_bytes={debt_bytes}");
+    assert_eq!(count_intact_mailboxes(&mut node), BATCHED_MAILBOX_COUNT);
 }

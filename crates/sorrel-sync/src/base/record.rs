@@ -54,6 +54,7 @@ pub struct RecordId {
 /// Identifies a blob that was sent from this storage.
 ///
 /// A copy of a device continues under a new ID, whose numbers start at 1 again.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlobId {
     /// The ID that this device had when the blob was queued.

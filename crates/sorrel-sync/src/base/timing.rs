@@ -17,6 +17,18 @@ pub const DEFAULT_RELEASE_AFTER: Duration = DAY.saturating_mul(7);
 pub(crate) const MIN_RELEASE_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const MAX_RELEASE_AFTER: Duration = DAY.saturating_mul(36_500);
 
+/// A write at an overloaded relay often fails, so a peer needs this many times its delay.
+const RELAY_DELAY_FACTOR: u32 = 8;
+
+/// Most that an overload adds to the delay of an acknowledgment.
+const MAX_ACK_EXTENSION: Duration = Duration::from_secs(16);
+
+/// Unanswered probes after which their longest interval doubles, up to an hour.
+const PROBES_PER_DOUBLING: u32 = 32;
+
+/// Time after which a device asks the sender of an incomplete blob whether it has signed it.
+pub(crate) const FRAGMENT_CHECK_DELAY: Duration = DAY;
+
 /// Silences from the device after which it may ping the gateway. Each is below a common idle timeout
 /// of load balancers and NATs.
 pub(crate) const PING_INTERVALS: [Duration; 4] = [
@@ -51,11 +63,17 @@ pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Time for the authors that are online to answer the polls of a status pass.
+pub(crate) const STATUS_PASS_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Longest time for which own uploads prolong a status pass.
 pub(crate) const STATUS_PASS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Least time between two [status passes](crate::transport::status_pass::StatusPass), unless the app requests a sync.
-pub(crate) const STATUS_PASS_INTERVAL: Duration = Duration::from_secs(300);
+pub(crate) const STATUS_PASS_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_secs(10),
+    longest: Duration::from_secs(300),
+};
 
 /// Time for another process on the same storage to have further cells of a copy confirmed.
 pub(crate) const UPLOAD_LEASE_DURATION: Duration = Duration::from_secs(5);
@@ -142,18 +160,26 @@ pub(crate) const NOTIFIER_BACKOFF: BackoffLimits = BackoffLimits {
 /// Each renewal costs every peer a status, so a notifier cannot ask for them more often.
 pub(crate) const MIN_TICKET_RENEWAL_DELAY: Duration = MINUTE;
 
-/// The delays that depend on the configuration and the group size.
+/// The delays that depend on the configuration, the group size and the load of the relay.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Timing {
     pub release_after: Duration,
     pub member_count: usize,
+    /// For how long an overloaded relay delays a write. It is zero for any other.
+    pub relay_delay: Duration,
 }
 
 impl Timing {
+    /// Time that a peer may need for its retries at an overloaded relay, beyond a usual timeout.
+    pub fn get_overload_extension(self) -> Duration {
+        (self.relay_delay * RELAY_DELAY_FACTOR).min(self.release_after / 4)
+    }
+
     /// Delay of an acknowledgment. It grows with the group, which keeps the rate of control cells
     /// per copy constant and gives a data cell time to carry the acknowledgment instead.
     pub fn draw_ack_delay(self, rng: &mut impl Rng) -> Duration {
-        self.get_max_ack_delay().mul_f64(rng.random_range(0.5..1.0))
+        let extension = self.get_overload_extension().min(MAX_ACK_EXTENSION);
+        (self.get_max_ack_delay() + extension).mul_f64(rng.random_range(0.5..1.0))
     }
 
     /// Time for a connected peer to acknowledge a blob.
@@ -173,7 +199,7 @@ impl Timing {
 
     /// Delay of a release. The independent factor keeps the cell counts of two sleeping group
     /// mates from matching in relay storage. A peer that `is_evicted` needs a holder anyway, so its
-    /// newer copies go sooner (`journal/early-release.md`).
+    /// newer copies go sooner (`journal/decisions/early-release.md`).
     pub fn draw_release_delay(self, is_evicted: bool, rng: &mut impl Rng) -> Duration {
         let delay = self.release_after.mul_f64(rng.random_range(1.0..2.0));
         delay / if is_evicted { 8 } else { 1 }
@@ -184,8 +210,10 @@ impl Timing {
     pub fn draw_probe_delay(self, probe_count: u32, rng: &mut impl Rng) -> Duration {
         let first = self.get_max_ack_delay() * 2 + MINUTE.min(self.release_after);
         let delay = first.saturating_mul(4u32.saturating_pow(probe_count));
-        let longest = first.max(self.release_after / 4);
-        delay.min(longest).mul_f64(rng.random_range(1.0..1.5))
+        // With a short `release_after`, a long silence would otherwise cost probes at a constant, high rate.
+        let doubled = first.saturating_mul(2u32.saturating_pow(probe_count / PROBES_PER_DOUBLING));
+        let longest = first.max(self.release_after / 4).max(doubled.min(HOUR));
+        (delay.min(longest) + self.get_overload_extension()).mul_f64(rng.random_range(1.0..1.5))
     }
 
     /// Delay of a custody plan after an event that is not urgent.

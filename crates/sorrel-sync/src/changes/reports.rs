@@ -10,6 +10,7 @@ use crate::base::identity::DeviceId;
 use crate::roster::{Change, ChangeId, Roster};
 
 /// A roster change that the app has requested.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestedChange {
     /// The device to add or remove. For a departure, it is the ID that this device had.

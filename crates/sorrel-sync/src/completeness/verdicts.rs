@@ -10,6 +10,7 @@ use crate::roster::Roster;
 
 /// Why a device does not know which blobs exist. It is [waiting](crate::SyncState::Waiting) until its
 /// silent members have synced or are removed.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WaitCause {
     /// No member has told this new or restored device of the group's history.

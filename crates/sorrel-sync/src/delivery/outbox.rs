@@ -27,6 +27,7 @@ use crate::roster::Roster;
 use crate::roster::group::Group;
 
 /// How far one of the device's own blobs has come.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BlobState {
     /// It is in the outbox.

@@ -63,6 +63,18 @@ fn exceed_limit(relay: &mut TestRelay, sender: &mut TestDevice, recipient: &mut 
     assert_eq!(recipient.device.get_sync_state(), expected);
 }
 
+#[track_caller]
+fn assert_synced(process: &TestDevice, members: usize) {
+    let deferred_count = 0;
+    assert_eq!(
+        process.device.get_sync_state(),
+        SyncState::Synced {
+            members,
+            deferred_count
+        }
+    );
+}
+
 #[test]
 fn records_a_gap_for_fragments_beyond_the_limit_and_repairs_it() {
     let mut relay = TestRelay::default();
@@ -73,14 +85,7 @@ fn records_a_gap_for_fragments_beyond_the_limit_and_repairs_it() {
 
     let sender_id = sender.device.get_device_id();
     assert_eq!(recipient.list_blobs_from(sender_id), [vec![1; 9000]]);
-    let state = recipient.device.get_sync_state();
-    assert_eq!(
-        state,
-        SyncState::Synced {
-            members: 3,
-            deferred_count: 0
-        }
-    );
+    assert_synced(&recipient, 3);
     assert_eq!(count_partials(&recipient), 0);
 }
 
@@ -100,14 +105,7 @@ fn reports_a_loss_if_the_sender_of_deleted_fragments_is_removed() {
             cause: crate::LossCause::NoMemberWithHeads
         }]
     );
-    let state = recipient.device.get_sync_state();
-    assert_eq!(
-        state,
-        SyncState::Synced {
-            members: 2,
-            deferred_count: 0
-        }
-    );
+    assert_synced(&recipient, 2);
     assert_eq!(count_partials(&recipient), 0);
 }
 
@@ -124,14 +122,7 @@ fn deletes_unidentified_fragments_only_after_their_sender_has_answered() {
         );
         relay.run_devices(&mut [&mut recipient]);
         assert_eq!(count_partials(&recipient), 200);
-        let state = recipient.device.get_sync_state();
-        assert_eq!(
-            state,
-            SyncState::Synced {
-                members: 3,
-                deferred_count: 0
-            }
-        );
+        assert_synced(&recipient, 3);
 
         relay.run_devices(&mut [&mut sender, &mut recipient]);
 

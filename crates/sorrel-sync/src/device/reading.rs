@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
+use super::send_keys::pack_old_keys;
 use crate::base::database::Database;
 use crate::base::error::DeviceError;
 use crate::base::identity::DeviceId;
@@ -14,7 +15,7 @@ use crate::base::time::Clock;
 use crate::changes::RequestedChange;
 use crate::completeness::WaitCause;
 use crate::device::components::Components;
-use crate::history::{Cursor, InboxEntry, PruneStep};
+use crate::history::{Cursor, InboxEntry, PRUNED_ENTRY_BYTES, PruneStep};
 use crate::peers::holders::Holders;
 use crate::roster::Member;
 
@@ -55,6 +56,7 @@ pub struct Status {
 }
 
 /// One member, and the state of this device's blobs for that recipient.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Debug, Clone)]
 pub struct MemberStatus {
     /// The member.
@@ -118,6 +120,7 @@ impl<S: Storage> Device<S> {
     ) -> Result<PruneStep, DeviceError> {
         self.transact(|components, context| {
             let through = validate_cursor(through, components, &mut context.database)?;
+            components.resolve_omissions(context)?;
             let (holders, history) = (components.build_holders(), &components.history);
             let ids = history.iterate_branches().map(|(id, _)| id);
             let received_seqs =
@@ -146,11 +149,25 @@ impl<S: Storage> Device<S> {
                 _ => received_seqs[&id],
             };
             let (max_bytes, database) = (max_bytes.max(1), &mut context.database);
-            let own_ids = outbox.get_streams().iter().map(|own| own.sender);
-            let are_keys_erased = history.erase_old_keys(own_ids, max_bytes, database)?;
             let mut step = history.prune(through, get_prunable_seq, max_bytes, database)?;
-            step.is_finished &= are_keys_erased;
+            let max_count = max_bytes.div_ceil(PRUNED_ENTRY_BYTES);
+            step.is_finished = step.is_finished
+                && history.pack_old_records(max_count, database)?
+                && pack_old_keys(max_count, database)?;
+            if step.blob_count > 0 {
+                context.status_pass.reset_backoff();
+            }
             Ok(step)
+        })
+    }
+
+    /// Counts the own blobs that [`Self::read_own_blobs`] omits because they are pruned.
+    pub fn count_pruned_own_blobs(&mut self) -> Result<u64, DeviceError> {
+        self.transact(|components, _| {
+            let streams = components.outbox.get_streams().iter();
+            let branches =
+                streams.filter_map(|own| components.history.find_branch(own.get_branch_id()));
+            Ok(branches.map(|branch| branch.pruned_seq).sum())
         })
     }
 

@@ -197,16 +197,20 @@ fn prune_erases_the_keys_that_an_earlier_release_has_left_in_pruned_records() {
         sender.device.send(None, "blob".into()).unwrap();
     }
     relay.run_devices(&mut [&mut sender, &mut peer]);
+    let rows = sender.device.get_storage().list_entries();
     assert_eq!(sender.device.prune(None).unwrap(), 3);
     sender.commit();
     let mut entries = sender.device.get_storage().list_entries();
-    for (_, value) in (entries.iter_mut()).filter(|(key, _)| key[0] == Table::Record as u8) {
-        let mut record: StoredRecord = codec::decode(value).unwrap();
+    let cursor_key = crate::base::database::Key::from(crate::base::database::Singleton::PackedSeqs);
+    entries.retain(|(key, _)| key[0] != Table::PackedRecords as u8 && **key != *cursor_key);
+    for (key, value) in (rows.into_iter()).filter(|(key, _)| key[0] == Table::Record as u8) {
+        let mut record: StoredRecord = codec::decode(&value).unwrap();
+        record.payload_salt = None;
         record.origin = Origin::Local {
             key: Some("secret key".into()),
             epoch: 1,
         };
-        *value = codec::encode(&record).into();
+        entries.push((key, codec::encode(&record).into()));
     }
     let mut sender = (relay.open_device(&SharedStorage::from_entries(entries))).unwrap();
     assert_eq!(count_stored_keys(&sender), 3);
@@ -235,4 +239,37 @@ fn key_from_before_the_first_drain_of_a_new_directory_is_recognized() {
         matches!(inbox[..], [InboxContent::Duplicate { .. }]),
         "{inbox:?}"
     );
+}
+
+/// Otherwise it would report that deletion as lost, and the other members would keep the blob.
+#[test]
+fn attached_deletion_enters_its_stream_once_a_member_names_it() {
+    let mut relay = TestRelay::default();
+    let [mut sender, mut peer] = create_pair(&mut relay);
+    let id = sender.device.send(None, "blob".into()).unwrap().id;
+    relay.run_devices(&mut [&mut sender, &mut peer]);
+    sender.device.delete_blobs(&[id]).unwrap();
+    let deletion = sender.device.transact(|components, context| {
+        let stream = components.history.get_stream(id.author).unwrap();
+        let mut record = stream.read_record(0, 2, &mut context.database)?;
+        record.attachment = Some(crate::message::Attachment::Listing);
+        let payload = record.load_payload(&mut context.database)?;
+        Ok((record, payload))
+    });
+    let deletion = deletion.unwrap();
+
+    let result = peer.device.transact(|components, context| {
+        let history = &mut components.history;
+        history.record_claim(deletion.0.id, id.author, true, &mut context.database)?;
+        Ok(history.store_records(vec![deletion], &components.roster, context)?)
+    });
+    result.unwrap();
+    peer.device.request_sync();
+    relay.run_devices(&mut [&mut peer]);
+
+    let last_entry = peer.list_inbox().pop();
+    assert!(matches!(
+        last_entry,
+        Some(InboxContent::Deletion { seq: 2, .. })
+    ));
 }

@@ -228,6 +228,9 @@ impl RunningSync {
             }
             synced_state @ SyncState::Synced { .. } => {
                 let cutoff = (self.cutoff).get_or_insert_with(|| Cutoff::new(&components.history));
+                // The device's own count of missing records may rise meanwhile.
+                context.counters.repair_steps +=
+                    u64::from(cutoff.take_progress(&components.history));
                 if cutoff.is_reached(&components.history, &mut context.database)? {
                     return Ok(synced_state);
                 }

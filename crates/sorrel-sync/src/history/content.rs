@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{DeletionList, StoredRecord};
-use crate::base::database::{Database, Key, Table};
+use crate::base::database::Database;
 use crate::base::identity::DeviceId;
 use crate::base::record::{BlobId, RecordId};
 use crate::base::storage::StorageResult;
@@ -15,6 +15,7 @@ use crate::message::LossCause;
 /// What an [`InboxEntry`](crate::InboxEntry) says.
 ///
 /// A blob has at most one entry with its bytes: a `Blob`, a `Backfill` or a `Duplicate`.
+#[macro_rules_attribute::macro_rules_derive(export_definition!)]
 #[derive(Clone, PartialEq, Eq)]
 pub enum InboxContent {
     /// A blob that was not sent from this storage, in its sender's order.
@@ -194,8 +195,8 @@ impl StoredContent {
 
     /// Returns the entry as the app gets it, with its blob.
     pub(super) fn load(self, database: &mut Database) -> StorageResult<InboxContent> {
-        let load_record = |id| database.get_required(Key::new(Table::Record).with_record(id));
-        let record: Option<StoredRecord> = self.get_record_id().map(load_record).transpose()?;
+        let load_record = |id| StoredRecord::load_applied(id, database);
+        let record = self.get_record_id().map(load_record).transpose()?;
         if let Some(record) = record.as_ref().filter(|record| record.is_erased()) {
             return Ok(InboxContent::Erased {
                 sender: record.id.author,

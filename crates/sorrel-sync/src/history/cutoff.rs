@@ -17,6 +17,8 @@ struct StreamCutoff {
     claimed_positions: Vec<Position>,
     /// Covers the orphans of every branch. Zero if there were none.
     highest_orphan_seq: u64,
+    /// The stream's highest applied record, as of the last [`Cutoff::take_progress`].
+    applied_seq: u64,
 }
 
 impl Cutoff {
@@ -27,7 +29,21 @@ impl Cutoff {
             author: stream.author,
             claimed_positions: stream.claims.iter().map(|claim| claim.position).collect(),
             highest_orphan_seq: stream.highest_orphan_seq * u64::from(stream.orphan_count > 0),
+            applied_seq: stream.get_highest_seq(),
         })))
+    }
+
+    /// Returns whether one of those records has been applied since the last call.
+    pub fn take_progress(&mut self, history: &History) -> bool {
+        let mut has_progress = false;
+        for cutoff in &mut self.0 {
+            let claimed_seqs = cutoff.claimed_positions.iter().map(|position| position.seq);
+            let last_seq = claimed_seqs.fold(cutoff.highest_orphan_seq, u64::max);
+            let stream = history.get_stream(cutoff.author);
+            let seq = stream.map_or(0, |stream| stream.get_highest_seq());
+            has_progress |= std::mem::replace(&mut cutoff.applied_seq, seq) < seq.min(last_seq);
+        }
+        has_progress
     }
 
     /// Returns whether each of those records is in the inbox or in a loss report.

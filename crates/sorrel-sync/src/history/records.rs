@@ -1,9 +1,12 @@
 //! Stored records, and the queries on a stream that read them.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::keys::Alias;
+use super::packed::{load_first_page, load_page, pack_records};
 use super::stream::Stream;
 use crate::base::database::{Database, Key, PagedScan, Table};
 use crate::base::identity::{DeviceId, Secret};
@@ -15,7 +18,7 @@ use crate::base::storage::{StorageError, StorageResult};
 use crate::message::Attachment;
 use crate::roster::Roster;
 
-/// A record without its blob, which is stored apart.
+/// A record without its blob, which is stored apart. Once that is gone, it is stored as a [stub](super::packed).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredRecord {
     pub id: RecordId,
@@ -39,7 +42,7 @@ pub(crate) struct StoredRecord {
     pub attachment: Option<Attachment>,
 }
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// The app sent it from this storage.
     Local {
@@ -60,8 +63,15 @@ pub(crate) enum Origin {
 
 /// Reads the records on the path of one branch, in order.
 pub(crate) struct BranchReader {
-    scan: PagedScan<StoredRecord>,
     branch_index: usize,
+    after_seq: u64,
+    through_seq: u64,
+    rows: PagedScan<StoredRecord>,
+    next_row: Option<StoredRecord>,
+    /// The next packed records of the path. Pages are read only for the numbers that have no row.
+    stubs: VecDeque<StoredRecord>,
+    /// The pages are read through this number.
+    loaded_seq: u64,
 }
 
 impl StoredRecord {
@@ -72,10 +82,28 @@ impl StoredRecord {
         origin: Origin,
     ) -> Self {
         Self {
-            id: header.compute_id(&payload_hash),
+            payload_salt: Some(payload_salt),
+            ..Self::with_id(
+                header.compute_id(&payload_hash),
+                header,
+                payload_hash,
+                origin,
+            )
+        }
+    }
+
+    /// Returns a record without a blob.
+    pub(super) fn with_id(
+        id: RecordId,
+        header: RecordHeader,
+        payload_hash: PayloadHash,
+        origin: Origin,
+    ) -> Self {
+        Self {
+            id,
             header,
             payload_hash,
-            payload_salt: Some(payload_salt),
+            payload_salt: None,
             share: None,
             secret: None,
             origin,
@@ -91,11 +119,41 @@ impl StoredRecord {
         id: RecordId,
         database: &mut Database,
     ) -> StorageResult<Option<Self>> {
-        database.get(Key::new(table).with_record(id))
+        match (database.get(Key::new(table).with_record(id))?, table) {
+            (None, Table::Record) => {
+                let stubs = load_page(id.author, id.position.seq, database)?;
+                Ok(stubs.into_iter().find(|stub| stub.id == id))
+            }
+            (record, _) => Ok(record),
+        }
+    }
+
+    /// Loads a record that other stored data refers to.
+    pub fn load_applied(id: RecordId, database: &mut Database) -> StorageResult<Self> {
+        let record = Self::load(Table::Record, id, database)?;
+        record.ok_or_else(|| describe_missing_record(id.position.seq))
+    }
+
+    /// Lists the applied records of `author` with the number `seq`, on every branch.
+    pub fn list_applied(
+        author: DeviceId,
+        seq: u64,
+        database: &mut Database,
+    ) -> StorageResult<Vec<Self>> {
+        let prefix = Key::new(Table::Record)
+            .with_device(author)
+            .with_integer(seq);
+        let rows = database.scan_prefix(prefix, u32::MAX as usize)?;
+        let mut stubs = load_page(author, seq, database)?;
+        stubs.retain(|stub| stub.id.position.seq == seq);
+        Ok(rows.into_iter().map(|(_, row)| row).chain(stubs).collect())
     }
 
     pub fn save(&self, table: Table, database: &mut Database) -> StorageResult {
-        database.put(self.get_key(table), self)
+        match table {
+            Table::Record if self.is_erased() => pack_records(std::slice::from_ref(self), database),
+            _ => database.put(self.get_key(table), self),
+        }
     }
 
     pub fn has_payload(&self) -> bool {
@@ -167,12 +225,11 @@ impl StoredRecord {
         self.get_local_epoch().is_some()
     }
 
-    /// Deletes the blob of this applied record, with its salt, its secrets and its key.
-    pub fn delete_payload(mut self, database: &mut Database) -> StorageResult {
+    /// Deletes the blob of this applied record, with its salt, its secrets and its key. The caller packs it.
+    pub(super) fn delete_payload(&mut self, database: &mut Database) -> StorageResult {
         (self.payload_salt, self.share, self.secret) = (None, None, None);
         self.take_key();
-        database.delete(self.get_key(Table::Payload))?;
-        self.save(Table::Record, database)
+        database.delete(self.get_key(Table::Payload))
     }
 
     /// Removes the idempotency key.
@@ -198,12 +255,36 @@ impl BranchReader {
         stream: &Stream,
         database: &mut Database,
     ) -> StorageResult<Option<StoredRecord>> {
-        while let Some((_, record)) = self.scan.read_next(database)? {
-            if record.branch_index == stream.find_owner(self.branch_index, record.id.position.seq) {
-                return Ok(Some(record));
-            }
+        let index = self.branch_index;
+        let is_on_path = |record: &StoredRecord| {
+            record.branch_index == stream.find_owner(index, record.id.position.seq)
+        };
+        while self.next_row.is_none()
+            && let Some((_, row)) = self.rows.read_next(database)?
+        {
+            self.next_row = Some(row).filter(is_on_path);
         }
-        Ok(None)
+        let last_packed_seq = match &self.next_row {
+            Some(row) => row.id.position.seq - 1,
+            None => self.through_seq.min(stream.branches[index].head.seq),
+        };
+        // A row supersedes the stub of its record.
+        while (self
+            .stubs
+            .pop_front_if(|stub| stub.id.position.seq <= self.after_seq))
+        .is_some()
+        {}
+        while self.stubs.is_empty() && self.after_seq.max(self.loaded_seq) < last_packed_seq {
+            let seqs = [self.after_seq.max(self.loaded_seq) + 1, last_packed_seq];
+            let (mut stubs, loaded_seq) = load_first_page(stream.author, seqs, database)?;
+            stubs.retain(|stub| stub.id.position.seq > self.after_seq && is_on_path(stub));
+            stubs.sort_by_key(|stub| stub.id.position.seq);
+            (self.stubs, self.loaded_seq) = (stubs.into(), loaded_seq);
+        }
+        let stub = (self.stubs).pop_front_if(|stub| stub.id.position.seq <= last_packed_seq);
+        let record = stub.or_else(|| self.next_row.take());
+        self.after_seq = (record.as_ref()).map_or(self.after_seq, |record| record.id.position.seq);
+        Ok(record)
     }
 }
 
@@ -234,8 +315,13 @@ impl Stream {
         through_seq: u64,
     ) -> BranchReader {
         BranchReader {
-            scan: scan_records(Table::Record, self.author, after_seq, through_seq),
             branch_index,
+            after_seq,
+            through_seq,
+            rows: scan_records(Table::Record, self.author, after_seq, through_seq),
+            next_row: None,
+            stubs: VecDeque::new(),
+            loaded_seq: 0,
         }
     }
 
@@ -282,7 +368,7 @@ impl Stream {
         let record = self
             .read_branch(index, seq - 1, seq)
             .read_next(self, database)?;
-        record.ok_or_else(|| StorageError::Corrupt(format!("missing record with seq={seq}")))
+        record.ok_or_else(|| describe_missing_record(seq))
     }
 
     /// Like [`Self::read_record`], for its ID only.
@@ -315,6 +401,11 @@ impl Stream {
     }
 }
 
+fn describe_missing_record(seq: u64) -> StorageError {
+    StorageError::Corrupt(format!("missing record with seq={seq}"))
+}
+
+/// Omits the packed records.
 pub(super) fn scan_records(
     table: Table,
     author: DeviceId,

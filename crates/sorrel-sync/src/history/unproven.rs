@@ -112,6 +112,7 @@ impl History {
             && self.awaits_unproven_blob(&record)
         {
             self.unproven.missing.remove(&record);
+            (record.header, record.payload_hash) = (arrived.header, arrived.payload_hash);
             record.payload_salt = arrived.payload_salt;
             record.save(Table::Record, database)?;
             database.put_bytes(record.get_key(Table::Payload), payload)?;

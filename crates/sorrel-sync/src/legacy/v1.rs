@@ -221,15 +221,14 @@ impl Import {
         &self.heard_ids
     }
 
-    /// Resolves the omissions of a storage that 0.2.0 has converted. It waits for a connection, so that
-    /// an offline device on a full disk writes nothing.
+    /// Resolves the omissions of a storage that 0.2.0 has converted. It reads no packed record.
     pub fn resolve_omissions(
         &self,
         identities: &Identities,
         history: &mut History,
         context: &mut Context,
     ) -> StorageResult {
-        if !self.is_converted || !context.session.is_connected() {
+        if !self.is_converted {
             return Ok(());
         }
         if !history.has_resolved_omissions() {

@@ -1,4 +1,4 @@
-//! Wakes the peers that have no connection, through the notifier (`journal/wake-ups.md`).
+//! Wakes the peers that have no connection, through the notifier (`journal/decisions/wake-ups.md`).
 //!
 //! Each status says whether its sender is *listening*: it stays connected, so nothing need wake it. A
 //! device that stops listening says so in another status. If its connection ends first, the gateway

@@ -3,48 +3,88 @@
 //! The acknowledgments that would free space may follow the blobs that do not fit. So after a commit has
 //! failed for lack of space, the next subscription is a *status pass*: the device applies the statuses and the
 //! reports, and drops the records. It acks no cell and is never drained, so the relay pushes all of them again.
+//! In a group of three or more it then polls the authors, who know what the other members have received. The next
+//! pass reads the answers that do not come at once.
 
 use crate::base::time::Instant;
-use crate::base::timing::{STATUS_PASS_INTERVAL, STATUS_PASS_UPLOAD_TIMEOUT};
+use crate::base::timers::{Timer, Timers};
+use crate::base::timing::{
+    STATUS_PASS_ANSWER_TIMEOUT, STATUS_PASS_BACKOFF, STATUS_PASS_UPLOAD_TIMEOUT,
+};
+
+/// Each pass multiplies the next interval by this factor.
+const INTERVAL_FACTOR: u32 = 4;
 
 /// It outlasts a rollback, unlike the components.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum StatusPass {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StatusPass {
+    state: State,
+    /// The passes since the device was last drained or has pruned a blob.
+    pass_count: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
     #[default]
     Allowed,
     /// Since this time.
     Running(Instant),
+    /// It has read the mailbox, and waits for the answers to its polls until this time.
+    Polling(Instant),
     /// A pass downloads the whole mailbox, so the next one waits until this time, or for a sync of the app.
     Suspended(Instant),
 }
 
 impl StatusPass {
     pub fn is_running(self) -> bool {
-        matches!(self, Self::Running(_))
+        matches!(self.state, State::Running(_) | State::Polling(_))
     }
 
     /// Returns whether a pass that has read the mailbox may still wait for the upload of own blobs. They must
     /// arrive to become prunable, and the next failed commit closes the connection.
     pub fn may_await_uploads(self, now: Instant) -> bool {
-        matches!(self, Self::Running(start) if now < start + STATUS_PASS_UPLOAD_TIMEOUT)
+        matches!(self.state, State::Running(start) if now < start + STATUS_PASS_UPLOAD_TIMEOUT)
+    }
+
+    /// Returns until when it waits for answers, if it has polled.
+    pub fn get_answer_deadline(self) -> Option<Instant> {
+        match self.state {
+            State::Polling(deadline) => Some(deadline),
+            _ => None,
+        }
+    }
+
+    pub fn await_answers(&mut self, timers: &mut Timers) {
+        let deadline = timers.get_now() + STATUS_PASS_ANSWER_TIMEOUT;
+        timers.start_at(Timer::Retry(deadline), deadline);
+        self.state = State::Polling(deadline);
     }
 
     /// A commit has failed for lack of space. If that was one of a pass, not even statuses fit.
     pub fn handle_full_storage(&mut self, now: Instant) {
-        match *self {
-            Self::Running(_) => self.finish(now),
-            Self::Suspended(end) if now < end => {}
-            Self::Allowed | Self::Suspended(_) => *self = Self::Running(now),
+        match self.state {
+            State::Running(_) | State::Polling(_) => self.finish(now),
+            State::Suspended(end) if now < end => {}
+            State::Allowed | State::Suspended(_) => self.state = State::Running(now),
         }
     }
 
     pub fn handle_sync_request(&mut self) {
         if !self.is_running() {
-            *self = Self::Allowed;
+            self.state = State::Allowed;
         }
     }
 
+    /// The device has had room for its mailbox, or has made some.
+    pub fn reset_backoff(&mut self) {
+        self.handle_sync_request();
+        self.pass_count = 0;
+    }
+
     pub fn finish(&mut self, now: Instant) {
-        *self = Self::Suspended(now + STATUS_PASS_INTERVAL);
+        let factor = INTERVAL_FACTOR.saturating_pow(self.pass_count);
+        let interval = STATUS_PASS_BACKOFF.first.saturating_mul(factor);
+        self.state = State::Suspended(now + interval.min(STATUS_PASS_BACKOFF.longest));
+        self.pass_count = self.pass_count.saturating_add(1);
     }
 }

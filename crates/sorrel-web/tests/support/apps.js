@@ -82,6 +82,8 @@ export async function startBrowser(context, directory, options = []) {
       "--host-resolver-rules=MAP relay.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
       ...options,
     ],
+    // Users have that cache.
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
     timeout: 0,
   });
   // Each test has one timeout.

@@ -10,13 +10,15 @@ import { lockDirectory } from "./lock.js";
 
 /** It is never written, so only a copy or a restore changes its inode or its change time. */
 const INSTANCE_FILE_NAME = "device.instance";
+/** It follows the first commit, so an empty database beside it is damaged. */
+const COMMIT_MARKER_NAME = "device.committed";
 
 export async function openStorage(
   directory: string,
   mode: StartMode,
   storageKey: Uint8Array | undefined,
 ): Promise<DeviceStorage> {
-  const databasePath = join(directory, "device.db");
+  const [databasePath, markerPath] = [join(directory, "device.db"), join(directory, COMMIT_MARKER_NAME)];
   if (mode !== "open") {
     createDirectory(directory);
   } else if (!fs.existsSync(databasePath)) {
@@ -29,12 +31,23 @@ export async function openStorage(
     files.clear();
     await releaseLock();
   };
+  const confirmDevice = async () => {
+    if (fs.existsSync(markerPath)) return;
+    openFile(markerPath).close();
+    syncDirectory(directory);
+  };
   try {
+    const databaseBytes = fs.statSync(databasePath, { throwIfNoEntry: false })?.size;
+    if (databaseBytes === undefined) fs.rmSync(markerPath, { force: true });
+    // SQLite would initialize the file, and discard the write-ahead log beside it.
+    if (databaseBytes === 0 && fs.existsSync(markerPath)) {
+      throw new SorrelError("storageCorrupt", `databasePath=${databasePath} is empty`);
+    }
     for (const name of [...FILE_NAMES, INSTANCE_FILE_NAME]) files.set(name, openFile(join(directory, name)));
     syncDirectory(directory);
     const instance = fs.statSync(join(directory, INSTANCE_FILE_NAME), { bigint: true });
     const instanceId = `${fs.statSync(databasePath, { bigint: true }).ino}/${instance.ino}/${instance.ctimeNs}`;
-    return { files, storageKey, instanceId, confirmDevice: async () => {}, close };
+    return { files, storageKey, instanceId, confirmDevice, close };
   } catch (error) {
     await close();
     throw error;

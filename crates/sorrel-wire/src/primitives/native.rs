@@ -1,5 +1,5 @@
 //! The primitives of AWS-LC, and the AES-GCM of ring. On CPUs with VAES and without AVX-512, that is
-//! 1.8 times as fast as AWS-LC's (`journal/data-path.md`).
+//! 1.8 times as fast as AWS-LC's (`journal/decisions/data-path.md`).
 
 use std::sync::LazyLock;
 
@@ -13,11 +13,11 @@ use aws_lc_rs::signature::{self, ED25519, Ed25519KeyPair, KeyPair};
 use ring::aead as gcm;
 use zeroize::Zeroizing;
 
-use crate::aead::{Nonce, TAG_BYTES};
+use super::{Cipher, Tag};
+use crate::aead::Nonce;
 
-pub(crate) struct Aes256Gcm(gcm::LessSafeKey);
+pub struct Aes256Gcm(gcm::LessSafeKey);
 
-/// An AES-256-GCM-SIV key. A repeated nonce reveals only whether two inputs are equal.
 pub struct Aes256GcmSiv(LessSafeKey);
 
 pub(crate) struct Ed25519Key(Ed25519KeyPair);
@@ -25,44 +25,24 @@ pub(crate) struct Ed25519Key(Ed25519KeyPair);
 /// An X25519 private key.
 pub struct X25519Key(agreement::PrivateKey);
 
-impl Aes256Gcm {
-    pub fn new(key: &[u8; 32]) -> Self {
+impl Cipher for Aes256Gcm {
+    fn new(key: &[u8; 32]) -> Self {
         let key = gcm::UnboundKey::new(&gcm::AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
         Self(gcm::LessSafeKey::new(key))
     }
 
-    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
-        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+    fn encrypt(&self, nonce: Nonce, associated_data: &[u8], data: &mut [u8]) -> Option<Tag> {
         let nonce = gcm::Nonce::assume_unique_for_key(nonce);
-        let tag = (self.0)
-            .seal_in_place_separate_tag(nonce, gcm::Aad::from(associated_data), plaintext)
-            .expect("plaintext is below the AES-GCM length limit");
-        tag_output.copy_from_slice(tag.as_ref());
+        let tag = (self.0).seal_in_place_separate_tag(nonce, gcm::Aad::from(associated_data), data);
+        tag.ok()?.as_ref().try_into().ok()
     }
 
-    pub fn seal_into(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        plaintext: &[u8],
-        output: &mut [u8],
-    ) {
-        let ciphertext_bytes = output.len() - TAG_BYTES;
-        output[..ciphertext_bytes].copy_from_slice(plaintext);
-        self.seal(nonce, associated_data, output);
-    }
-
-    pub fn open<'buffer>(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        buffer: &'buffer mut [u8],
-    ) -> Option<&'buffer mut [u8]> {
+    fn decrypt(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) -> bool {
         let nonce = gcm::Nonce::assume_unique_for_key(nonce);
         (self
             .0
             .open_in_place(nonce, gcm::Aad::from(associated_data), buffer))
-        .ok()
+        .is_ok()
     }
 }
 
@@ -75,35 +55,24 @@ impl Drop for Aes256Gcm {
     }
 }
 
-impl Aes256GcmSiv {
-    /// Expands `key`.
-    pub fn new(key: &[u8; 32]) -> Self {
+impl Cipher for Aes256GcmSiv {
+    fn new(key: &[u8; 32]) -> Self {
         let key = UnboundKey::new(&AES_256_GCM_SIV, key).expect("AES-256 keys have 32 bytes");
         Self(LessSafeKey::new(key))
     }
 
-    /// Encrypts `buffer` in place, except its last [`TAG_BYTES`], which receive the tag.
-    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
-        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+    fn encrypt(&self, nonce: Nonce, associated_data: &[u8], data: &mut [u8]) -> Option<Tag> {
         let nonce = LibraryNonce::assume_unique_for_key(nonce);
-        let tag = (self.0)
-            .seal_in_place_separate_tag(nonce, Aad::from(associated_data), plaintext)
-            .expect("plaintext is below the AES-GCM-SIV length limit");
-        tag_output.copy_from_slice(tag.as_ref());
+        let tag = (self.0).seal_in_place_separate_tag(nonce, Aad::from(associated_data), data);
+        tag.ok()?.as_ref().try_into().ok()
     }
 
-    /// Decrypts the output of [`Self::seal`] in place and returns the plaintext.
-    pub fn open<'buffer>(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        buffer: &'buffer mut [u8],
-    ) -> Option<&'buffer mut [u8]> {
-        let (nonce, associated_data) = (
-            LibraryNonce::assume_unique_for_key(nonce),
-            Aad::from(associated_data),
-        );
-        self.0.open_in_place(nonce, associated_data, buffer).ok()
+    fn decrypt(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) -> bool {
+        let nonce = LibraryNonce::assume_unique_for_key(nonce);
+        (self
+            .0
+            .open_in_place(nonce, Aad::from(associated_data), buffer))
+        .is_ok()
     }
 }
 

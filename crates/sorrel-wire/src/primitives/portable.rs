@@ -1,5 +1,6 @@
 //! The primitives of the RustCrypto and dalek libraries.
 
+use aes_gcm::aead::consts::{U12, U16, U32};
 use aes_gcm::aes::Aes256;
 use aes_gcm::aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyIvInit, StreamCipher};
 use aes_gcm::{AeadInOut, KeyInit};
@@ -9,84 +10,45 @@ use sha2::Sha256;
 use x25519_dalek::{PublicKey, StaticSecret};
 use zeroize::Zeroizing;
 
-use crate::aead::{Nonce, TAG_BYTES};
+use super::{Cipher, Tag};
+use crate::aead::Nonce;
 
-pub(crate) struct Aes256Gcm(aes_gcm::Aes256Gcm);
+pub type Aes256Gcm = LibraryCipher<aes_gcm::Aes256Gcm>;
+pub type Aes256GcmSiv = LibraryCipher<aes_gcm_siv::Aes256GcmSiv>;
 
-/// An AES-256-GCM-SIV key. A repeated nonce reveals only whether two inputs are equal.
-pub struct Aes256GcmSiv(aes_gcm_siv::Aes256GcmSiv);
+pub struct LibraryCipher<Algorithm>(Algorithm);
 
 pub(crate) struct Ed25519Key(SigningKey);
 
 /// An X25519 private key.
 pub struct X25519Key(StaticSecret);
 
-impl Aes256Gcm {
-    pub fn new(key: &[u8; 32]) -> Self {
-        Self(aes_gcm::Aes256Gcm::new(key.into()))
+impl<Algorithm> Cipher for LibraryCipher<Algorithm>
+where
+    Algorithm: KeyInit<KeySize = U32> + AeadInOut<NonceSize = U12, TagSize = U16>,
+{
+    fn new(key: &[u8; 32]) -> Self {
+        Self(Algorithm::new(key.into()))
     }
 
-    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
-        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
-        let tag = (self.0)
-            .encrypt_inout_detached(&nonce.into(), associated_data, plaintext.into())
-            .expect("plaintext is below the AES-GCM length limit");
-        tag_output.copy_from_slice(&tag);
+    fn encrypt(&self, nonce: Nonce, associated_data: &[u8], data: &mut [u8]) -> Option<Tag> {
+        let tag = (self.0).encrypt_inout_detached(&nonce.into(), associated_data, data.into());
+        tag.ok().map(Into::into)
     }
 
-    pub fn seal_into(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        plaintext: &[u8],
-        output: &mut [u8],
-    ) {
-        let ciphertext_bytes = output.len() - TAG_BYTES;
-        output[..ciphertext_bytes].copy_from_slice(plaintext);
-        self.seal(nonce, associated_data, output);
-    }
-
-    pub fn open<'buffer>(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        buffer: &'buffer mut [u8],
-    ) -> Option<&'buffer mut [u8]> {
-        let (body, &mut tag) = buffer.split_last_chunk_mut::<TAG_BYTES>()?;
-        (self.0)
-            .decrypt_inout_detached(&nonce.into(), associated_data, body.into(), &tag.into())
-            .ok()?;
-        Some(body)
-    }
-}
-
-impl Aes256GcmSiv {
-    /// Expands `key`.
-    pub fn new(key: &[u8; 32]) -> Self {
-        Self(aes_gcm_siv::Aes256GcmSiv::new(key.into()))
-    }
-
-    /// Encrypts `buffer` in place, except its last [`TAG_BYTES`], which receive the tag.
-    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
-        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
-        let tag = (self.0)
-            .encrypt_inout_detached(&nonce.into(), associated_data, plaintext.into())
-            .expect("plaintext is below the AES-GCM-SIV length limit");
-        tag_output.copy_from_slice(&tag);
-    }
-
-    /// Decrypts the output of [`Self::seal`] in place and returns the plaintext.
-    pub fn open<'buffer>(
-        &self,
-        nonce: Nonce,
-        associated_data: &[u8],
-        buffer: &'buffer mut [u8],
-    ) -> Option<&'buffer mut [u8]> {
-        let (body, &mut tag) = buffer.split_last_chunk_mut::<TAG_BYTES>()?;
-        (self.0)
-            .decrypt_inout_detached(&nonce.into(), associated_data, body.into(), &tag.into())
-            .ok()?;
-        Some(body)
+    fn decrypt(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) -> bool {
+        buffer
+            .split_last_chunk_mut()
+            .is_some_and(|(data, tag): (_, &mut Tag)| {
+                (self.0)
+                    .decrypt_inout_detached(
+                        &nonce.into(),
+                        associated_data,
+                        data.into(),
+                        &(*tag).into(),
+                    )
+                    .is_ok()
+            })
     }
 }
 

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
 
 use super::{native, portable};
-use crate::aead::TAG_BYTES;
+use crate::aead::{CipherKey, TAG_BYTES};
 use crate::signature::{Signature, VerifyingKey, is_canonical_point};
 
 fn generate_bytes(byte_count: usize, rng: &mut StdRng) -> Vec<u8> {
@@ -55,7 +55,10 @@ fn aes_gcm_agrees_on_ciphertexts_and_on_damage() {
     let mut rng = StdRng::seed_from_u64(1);
     for plaintext_bytes in (0..300).chain([4_096, 70_001]) {
         let (key, nonce) = rng.random();
-        let (native, portable) = (native::Aes256Gcm::new(&key), portable::Aes256Gcm::new(&key));
+        let (native, portable) = (
+            CipherKey::<native::Aes256Gcm>::new(&key),
+            CipherKey::<portable::Aes256Gcm>::new(&key),
+        );
         let associated_data = generate_bytes(rng.random_range(0..70), &mut rng);
         let plaintext = generate_bytes(plaintext_bytes, &mut rng);
         let mut outputs = [(); 4].map(|()| [&plaintext[..], &[0; TAG_BYTES]].concat());
@@ -76,8 +79,8 @@ fn aes_gcm_agrees_on_ciphertexts_and_on_damage() {
         ] {
             let [mut first, mut second] = [input.clone(), input];
             let results = [
-                native.open(nonce, &associated_data, &mut first),
-                portable.open(nonce, &associated_data, &mut second),
+                native.open(nonce, &associated_data, &mut first).ok(),
+                portable.open(nonce, &associated_data, &mut second).ok(),
             ];
             assert!((results.iter()).all(|result| result.as_deref() == expected.as_deref()));
         }
@@ -95,14 +98,17 @@ fn aes_gcm_siv_and_counter_mode_agree() {
         portable::apply_aes_ctr(&key, counter.into(), &mut second);
         assert_eq!(first, second);
 
-        let native = native::Aes256GcmSiv::new(&key);
-        let portable = portable::Aes256GcmSiv::new(&key);
+        let native = CipherKey::<native::Aes256GcmSiv>::new(&key);
+        let portable = CipherKey::<portable::Aes256GcmSiv>::new(&key);
         let [mut first, mut second] = [[7; 46]; 2];
         native.seal(nonce, &data, &mut first);
         portable.seal(nonce, &data, &mut second);
         assert_eq!(first, second);
-        assert_eq!(native.open(nonce, &[0; 101], &mut first.clone()), None);
-        assert_eq!(portable.open(nonce, &[0; 101], &mut first.clone()), None);
+        assert_eq!(native.open(nonce, &[0; 101], &mut first.clone()).ok(), None);
+        assert_eq!(
+            portable.open(nonce, &[0; 101], &mut first.clone()).ok(),
+            None
+        );
         assert_eq!(native.open(nonce, &data, &mut first).unwrap(), [7; 30]);
         assert_eq!(portable.open(nonce, &data, &mut second).unwrap(), [7; 30]);
     }

@@ -175,7 +175,7 @@ pub struct CreateArguments {
     pub(super) replicas: Option<usize>,
 
     /// A power of two that cannot change later; allow 4 per future node [default: 4 per node, at
-    /// least 64]
+    /// least 256]
     #[arg(long)]
     pub(super) shards: Option<u32>,
 

@@ -24,11 +24,11 @@ pub struct TuneArguments {
     directory: DirectoryArgument,
 
     /// Most that repair and rebuilds fetch to one node per second
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     repair_rate: Option<ByteSize>,
 
     /// Most that shard moves copy to one node per second
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     move_rate: Option<ByteSize>,
 
     /// Start no shard move for this long, not even away from a silent node; 0s ends a pause
@@ -55,10 +55,13 @@ pub(super) async fn tune_cluster(arguments: TuneArguments) -> Result<()> {
         })
     };
     print_line(format_args!(
-        "repair_rate: {}\nmove_rate: {}\npause: {:?}",
+        "repair_rate: {}\nmove_rate: {}\npause: {}s",
         describe_rate(tuning.repair_bytes_per_s),
         describe_rate(tuning.move_bytes_per_s),
-        tuning.find_pause(SystemTime::now()).unwrap_or_default()
+        tuning
+            .find_pause(SystemTime::now())
+            .unwrap_or_default()
+            .as_secs()
     ))?;
     ensure!(
         node_ids.is_empty() || node_ids.len() < layout.get_node_count(),
@@ -70,6 +73,11 @@ pub(super) async fn tune_cluster(arguments: TuneArguments) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Accepts a rate as the command prints it, too.
+fn parse_rate(text: &str) -> Result<ByteSize, String> {
+    text.strip_suffix("/s").unwrap_or(text).parse()
 }
 
 impl TuneArguments {

@@ -1,14 +1,14 @@
 //! `generate-recovery-key`, `derive-archive-key`, `export` and `create --from-archive`.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Context;
 use clap::Args;
 use sorrel_client::{
-    Archive, ArchiveCursor, ArchiveError, ArchiveKey, Client, DeviceError, generate_recovery_key,
+    Archive, ArchiveError, ArchiveKey, Client, DeviceError, ExportSummary, generate_recovery_key,
 };
 use zeroize::Zeroizing;
 
@@ -81,24 +81,11 @@ pub async fn create_device(arguments: RestoreArguments) -> anyhow::Result<()> {
 pub async fn export_archive(arguments: ExportArguments) -> anyhow::Result<()> {
     let (key, directory) = (read_key(&arguments.key.key_file)?, &arguments.to);
     let command = async |client: &Client| {
-        let describe_failure = || format!("cannot export to {directory:?}");
-        let cursor_name = format!("{}.sorrel-cursor", client.get_device_id());
-        let mut cursor = match arguments.full {
-            true => None,
-            false => read_cursor(directory, &cursor_name).with_context(describe_failure)?,
-        };
-        let (mut segment_count, mut exported_bytes) = (0, 0);
-        while let Some(segment) =
-            (client.export_archive(&key, cursor.as_ref()).await).with_context(describe_failure)?
-        {
-            // After a crash in between, the next export repeats these blobs.
-            write_file(directory, &segment.name, &segment.data)
-                .and_then(|()| write_file(directory, &cursor_name, &segment.cursor.0))
-                .with_context(describe_failure)?;
-            segment_count += 1;
-            exported_bytes += segment.data.len();
-            cursor = Some(segment.cursor);
-        }
+        let export = client.export_to_directory(&key, directory, arguments.full);
+        let ExportSummary {
+            segment_count,
+            exported_bytes,
+        } = (export.await).with_context(|| format!("cannot export to {directory:?}"))?;
         print_line(format_args!(
             "exported segment_count={segment_count} bytes={exported_bytes}"
         ))
@@ -113,27 +100,6 @@ fn read_key<T: FromStr<Err = ArchiveError>>(path: &Path) -> anyhow::Result<T> {
         Ok(text.parse()?)
     };
     read().with_context(|| format!("cannot use {path:?}"))
-}
-
-/// Returns `None` if the archive lacks the cursor or its last segment, so that the export starts over.
-fn read_cursor(directory: &Path, name: &str) -> io::Result<Option<ArchiveCursor>> {
-    let cursor = match fs::read(directory.join(name)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => ArchiveCursor(result?),
-    };
-    let has_segment =
-        (cursor.get_segment_name()).map_or(Ok(false), |name| directory.join(name).try_exists())?;
-    Ok(has_segment.then_some(cursor))
-}
-
-/// Makes the file appear whole and durable, or not at all.
-fn write_file(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(name))?;
-    File::open(directory)?.sync_all()
 }
 
 fn add_restore_hint(error: anyhow::Error) -> anyhow::Error {

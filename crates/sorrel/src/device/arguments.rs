@@ -40,7 +40,7 @@ pub enum DeviceCommand {
     Add(AddArguments),
     /// Sync, and then remove a device from this group.
     ///
-    /// It fails, and changes nothing, while this device lacks blobs.
+    /// It fails, and changes nothing, while this device lacks blobs, or only that device keeps some that a member lacks.
     Remove(RemoveArguments),
     /// Remove this device from its group.
     ///
@@ -60,13 +60,14 @@ pub enum DeviceCommand {
     Status(StatusArguments),
     /// Stay connected and speak JSON Lines until standard input closes.
     ///
-    /// Input: {"op": "send", "key": "IDEMPOTENCY KEY", "data": "BASE64"}
+    /// Input: {"op": "send", "key": "IDEMPOTENCY KEY", "data": "BASE64"}, optionally with "silent": true,
+    /// "retain": true and "replaces": ["ID"], or {"op": "delete", "ids": ["ID"]}
     ///
     /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, deferred,
-    /// backfill, duplicate, lost, waiting, synced, member_added, member_removed, change_rejected,
-    /// restored, removed, forked, upgrade_conflict or error.
+    /// backfill, duplicate, erased, deletion, lost, waiting, synced, member_added, member_removed,
+    /// change_rejected, restored, removed, forked, upgrade_conflict or error.
     Run(RunArguments),
-    /// Delete old inbox entries, and the blobs that every member has acknowledged.
+    /// Delete old inbox entries, and the blobs that every member has received.
     ///
     /// A later device gets the deleted blobs from another member, or else a loss report.
     Prune(PruneArguments),

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ClientError, ConnectError, DeviceError, MAX_BLOB_BYTES, SendOptions};
+use sorrel_client::{
+    Client, ClientError, ConnectError, DeviceError, MAX_BLOB_BYTES, SendOptions, SyncPhase,
+};
 
 use super::arguments::{DeleteArguments, SendArguments};
 use super::syncing::{
@@ -41,12 +43,8 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
         let seq = receipt.seq;
         let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
-        wait_for_relay(client, timeout, client.wait_until_sent(&receipt)).await.map_err(|error| {
-            anyhow!(
-                "blob seq={seq} is not sent yet: {error}. It stays in the outbox, and is retried \
-                 whenever this device is connected"
-            )
-        })?;
+        let (subject, wait) = (format!("blob seq={seq}"), client.wait_until_sent(&receipt));
+        wait_for_relay(client, timeout, &subject, wait).await?;
         // The blob is sent either way, and unsent acknowledgments stay due.
         flush_before_exit(client).await;
         drop(display);
@@ -61,9 +59,8 @@ pub async fn delete_blobs(arguments: DeleteArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
         client.delete_blobs(&arguments.ids).await?;
         let display = ProgressDisplay::start(client, None);
-        (wait_for_relay(client, arguments.timeout, client.wait_until_deleted()).await).map_err(|error| {
-            anyhow!("the deletion is not sent yet: {error}. It is retried whenever this device is connected")
-        })?;
+        let wait = client.wait_until_deleted();
+        wait_for_relay(client, arguments.timeout, "the deletion", wait).await?;
         // This also releases the copies in the members' mailboxes.
         flush_before_exit(client).await;
         drop(display);
@@ -77,16 +74,20 @@ pub async fn delete_blobs(arguments: DeleteArguments) -> anyhow::Result<()> {
 async fn wait_for_relay(
     client: &Client,
     timeout: Duration,
+    subject: &str,
     wait: impl Future<Output = Result<(), ClientError>>,
 ) -> anyhow::Result<()> {
     // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
-    run_until_interrupt(run_until_stall(
-        client,
-        timeout,
-        ConnectError::is_permanent,
-        wait,
-    ))
-    .await
+    let wait = run_until_stall(client, timeout, ConnectError::is_permanent, wait);
+    run_until_interrupt(wait)
+        .await
+        .map_err(|error| match client.watch_progress().borrow().phase {
+            SyncPhase::Removed | SyncPhase::Forked => anyhow!("{subject} is not sent: {error}"),
+            _ => anyhow!(
+                "{subject} is not sent yet: {error}. It stays in the outbox, and is retried \
+                 whenever this device is connected"
+            ),
+        })
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Bytes> {

@@ -24,13 +24,16 @@ pub fn create_command(subcommand: &str, directory: &Path, arguments: &[&str]) ->
 
 pub async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Manifest) {
     let mut command = create_command("up", directory, arguments);
+    let errors = tempfile::NamedTempFile::new().unwrap();
     let mut child = command
         .stdout(Stdio::piped())
-        .stderr(Stdio::null())
+        .stderr(errors.reopen().unwrap())
         .spawn()
         .unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
-    let url = with_timeout(lines.next_line()).await.unwrap().unwrap();
+    let Some(url) = with_timeout(lines.next_line()).await.unwrap() else {
+        panic!("{}", std::fs::read_to_string(errors).unwrap());
+    };
     let manifest = Manifest::load(directory).unwrap();
     assert_eq!(url, manifest.url.to_string());
     (child, manifest)

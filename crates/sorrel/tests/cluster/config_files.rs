@@ -77,6 +77,7 @@ async fn error_names_file_key_and_cause() {
         ("node", "replication_factor", "2", "not 1, 3 or 5"),
         ("node", "store_memory", "'900TiB'", "exceeds"),
         ("node", "tombstone_retention_s", "0", "removed cell"),
+        ("node", "link_thread_percent", "101", "exceeds"),
         ("node", "worker_threads", "1000000", "exceeds"),
         ("node", "metrics_address", "'127.0.0.1:1'", "has the port"),
         (

@@ -40,7 +40,7 @@ async fn no_move_starts_during_a_pause_even_after_a_restart() {
         let map = cluster.get_status().await.unwrap().map.unwrap();
         assert!((map.list_shards()).all(|(_, entry)| entry.get_change_version() <= map_version));
         let output = run_command("tune", directory, &["--pause", "0s"]).await;
-        assert!(output.contains("pause: 0ns"), "{output}");
+        assert!(output.contains("pause: 0s"), "{output}");
     };
     tokio::join!(run_command("drain", directory, &["3"]), resume);
 
@@ -55,7 +55,7 @@ async fn rebuild_follows_the_repair_rate() {
         client.append_everywhere().await;
     }
     wait_for_replicas(&cluster, 4).await;
-    let output = run_command("tune", directory, &["--repair-rate", "1KiB"]).await;
+    let output = run_command("tune", directory, &["--repair-rate", "1 KiB/s"]).await;
     assert!(output.contains("repair_rate: 1.0 KiB/s"), "{output}");
 
     wipe_nodes(&mut cluster, &[2]).await;

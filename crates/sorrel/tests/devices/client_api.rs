@@ -219,6 +219,60 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     assert_eq!(recipient.send(None, "note").await.unwrap().seq, 1);
 }
 
+#[tokio::test]
+async fn receives_more_than_its_storage_holds_in_a_group_of_three() {
+    let relay = TestRelay::start().await;
+    let [sender, phone, _laptop] = relay
+        .create_group(["a", "b", "c"], LONG_RELEASE_AFTER)
+        .await;
+    phone.close().await;
+    let mut options = ClientOptions::default();
+    options.storage.max_database_bytes = Some(5 << 20);
+    let phone = Client::open(relay.get_path("b"), options).await.unwrap();
+    let expected_blobs = generate_blobs(12, 500_000);
+    // One by one, so that the storage fills with whole blobs.
+    for (index, blob) in expected_blobs.iter().enumerate() {
+        send_blobs(&sender, std::slice::from_ref(blob)).await;
+        if index < 6 {
+            wait_until(async || phone.get_status().await.unwrap().inbox_count > index as u64).await;
+        }
+    }
+
+    let (mut blobs, mut cursor) = (Vec::new(), None);
+    wait_until(async || {
+        for entry in phone.read_inbox(cursor, 100).await.unwrap() {
+            if let InboxContent::Blob { seq, data, .. } = entry.content {
+                blobs.push((seq, data));
+            }
+            cursor = Some(entry.cursor);
+        }
+        // It fails while the storage is full.
+        let _ = phone.sync_once(Duration::from_secs(5)).await;
+        phone.prune(cursor).await.unwrap();
+        blobs.len() == expected_blobs.len()
+    })
+    .await;
+
+    assert_blobs_equal(&blobs, &expected_blobs);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: 24.42")]
+async fn receives_a_blob_of_a_backlog_that_exceeds_its_storage() {
+    let relay = TestRelay::start().await;
+    let [sender, phone] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    phone.close().await;
+    send_blobs(&sender, &generate_blobs(12, 500_000)).await;
+    let mut options = ClientOptions::default();
+    options.storage.max_database_bytes = Some(3 << 20);
+
+    let phone = Client::open(relay.get_path("b"), options).await.unwrap();
+    wait_for_progress(&phone, |progress| progress.failed_commit_count >= 3).await;
+
+    let inbox_count = phone.get_status().await.unwrap().inbox_count;
+    assert!(inbox_count > 0, "known issue: 24.42");
+}
+
 #[test]
 fn error_chain_names_storage_cause_once() {
     let cause = sorrel_client::StorageError::Backend("disk I/O error".into());

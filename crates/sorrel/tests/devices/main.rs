@@ -26,6 +26,7 @@ mod phone;
 mod poison;
 mod relay_upgrade;
 mod replacement;
+mod residue;
 mod restored;
 mod roster;
 mod run_protocol;

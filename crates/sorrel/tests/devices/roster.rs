@@ -5,7 +5,9 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use serde_json::json;
 use sorrel::cluster::ProcessId;
 use sorrel_client::{
@@ -144,8 +146,11 @@ async fn refuses_device_beyond_limit_until_one_is_removed() {
         );
         creator.add_device(device.unwrap().get_link_code().unwrap())
     });
-    let results = run_with_timeout(join_all(additions)).await;
-    let member_ids: Vec<_> = results.into_iter().map(Result::unwrap).collect();
+    // The calls overlap, but each change takes its own round trips, so each gets the timeout.
+    let (mut additions, mut member_ids) = (FuturesUnordered::from_iter(additions), Vec::new());
+    while let Some(result) = run_with_timeout(additions.next()).await {
+        member_ids.push(result.unwrap());
+    }
     let member_id = member_ids[0].to_string();
     send_blobs(&creator, &["history".into()]).await;
     creator.close().await;

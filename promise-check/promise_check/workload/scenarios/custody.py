@@ -4,7 +4,7 @@ import asyncio
 
 from ... import events
 from ..group import ACKNOWLEDGMENT_DELAY_S, WEEK_S, Group
-from ..traffic import send_burst, send_traffic
+from ..traffic import replace_blobs, select_blob_ids, send_burst, send_traffic
 
 
 async def run_eviction(group: Group) -> None:
@@ -80,6 +80,27 @@ async def run_alternating_repair(group: Group) -> None:
         return group.is_complete(dormant_device)
 
     await group.wait_until("the dormant device is repaired in turns", is_repaired)
+
+
+async def run_dormant_deletions(group: Group) -> None:
+    """Blobs are replaced and deleted while a device sleeps. It gets all others, also in a pair."""
+    group.has_deletions = True
+    dormant_device, *devices = await group.create_devices(
+        group.random.randint(2, 4), group.random.choice([2, WEEK_S])
+    )
+    await send_traffic(group, group.devices, 1)
+    await group.stop_devices([dormant_device])
+    for _ in range(8):
+        await send_traffic(group, devices, 0.5, crash_probability=0.05)
+        device = group.random.choice(devices)
+        await group.start_devices([device])
+        replace_blobs(group, device)
+        await group.sleep_up_to(0.05)
+        if group.random.random() < 0.5:
+            await device.kill()
+            await device.delete_blobs_by_command(select_blob_ids(group, device))
+    await group.stop_devices(devices)
+    await group.drain_devices_in_turn([dormant_device])
 
 
 async def run_quota_refusal(group: Group) -> None:

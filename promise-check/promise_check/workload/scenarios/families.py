@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from ...commands import COMMAND_TIMEOUT_S
 from ..device import Device
 from ..group import ACKNOWLEDGMENT_DELAY_S, WEEK_S, Group
-from ..traffic import send_burst, send_traffic
+from ..traffic import replace_blobs, select_blob_ids, send_burst, send_traffic
 
 Operation = Callable[[Group, Device], Awaitable[None]]
 
@@ -26,6 +26,12 @@ async def run_family_copies(group: Group) -> None:
 async def run_family_mixed(group: Group) -> None:
     """Every operation of the other two."""
     await _run_family(group, ROSTER_WEIGHTS | COPY_WEIGHTS)
+
+
+async def run_family_deletions(group: Group) -> None:
+    """Devices also delete and replace the blobs of any sender."""
+    group.has_deletions = True
+    await _run_family(group, ROSTER_WEIGHTS | COPY_WEIGHTS | DELETION_WEIGHTS)
 
 
 async def _run_family(group: Group, weights: dict[Operation, int]) -> None:
@@ -66,6 +72,16 @@ async def _send(group: Group, device: Device) -> None:
     await group.start_devices([device])
     send_burst(group, device, group.random.choice([1, 5, 30]))
     await group.sleep_up_to(0.5)
+
+
+async def _replace_blobs(group: Group, device: Device) -> None:
+    await _send(group, device)
+    replace_blobs(group, device)
+    await group.sleep_up_to(0.5)
+
+
+async def _delete_blobs(group: Group, device: Device) -> None:
+    await device.delete_blobs_by_command(select_blob_ids(group, device))
 
 
 async def _fill_mailboxes(group: Group, device: Device) -> None:
@@ -191,3 +207,4 @@ COMMON_WEIGHTS: dict[Operation, int] = {
 }
 ROSTER_WEIGHTS: dict[Operation, int] = {_add: 3, _remove: 3, _replace: 3, _leave: 1, _destroy: 1}
 COPY_WEIGHTS: dict[Operation, int] = {_back_up: 3, _restore: 4, _clone: 2, _remove_previous_id: 2}
+DELETION_WEIGHTS: dict[Operation, int] = {_replace_blobs: 10, _delete_blobs: 8}

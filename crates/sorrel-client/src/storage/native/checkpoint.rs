@@ -89,7 +89,7 @@ impl SqliteStorage {
             .execute_batch("UPDATE settings SET file_identity = file_identity || ' '")
             .and_then(|()| self.connection.cache_flush());
         let is_erased = restart.is_err() || self.overwrite_earlier_frames().unwrap_or(true);
-        let _ = self.execute("ROLLBACK", ());
+        self.execute_rollback();
         is_erased
     }
 

@@ -37,7 +37,7 @@ impl SqliteStorage {
             .and_then(|()| self.advance_commit_id())
             .and_then(|()| self.connection.execute_batch("COMMIT"));
         if result.is_err() {
-            let _ = self.execute("ROLLBACK", ());
+            self.execute_rollback();
             // In a log without commits, SQLite writes no frame until it has synced the header.
             let _ = self.truncate_wal();
         }

@@ -1,4 +1,4 @@
-//! Finds the nodes that answer, but are behind with their peer links (`journal/slow-nodes.md`).
+//! Finds the nodes that answer, but are behind with their peer links (`journal/decisions/slow-nodes.md`).
 //!
 //! A majority hides such a node's votes, but not its pushes or the writes that it coordinates. Probes
 //! wait in the same queues as the writes, so their round trips show the backlog. It is this node's if
@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sorrel_store::ShardId;
+use sorrel_wire::frame::NodeId;
 
 use super::Context;
 use super::pause_peak::PausePeak;
@@ -32,7 +33,18 @@ const STANDING_TICK_COUNT: usize = 3;
 
 /// Per tick, a lagging node ends the share of its subscriptions that its backlog is of this time.
 const FULL_SHEDDING_BACKLOG: Duration = Duration::from_millis(500);
-const MAX_SHED_SHARE: f64 = 0.25;
+const MAX_STALLED_SHED_SHARE: f64 = 0.25;
+
+/// Replaces it for a backlog on the links, which takes seconds to react. A faster node would end all its
+/// subscriptions meanwhile, and their majority reads would make its peers lag in turn.
+const MAX_SHED_SHARE: f64 = 0.05;
+
+/// A peer with a longer backlog has no capacity for further subscriptions.
+const MAX_RECEIVER_BACKLOG: Duration = Duration::from_millis(100);
+
+/// A write is refused if every quorum needs a link with this backlog. It leaves room for the backlog
+/// to grow until a probe reports it, and still stay below the write's timeout.
+const MAX_WRITE_BACKLOG: Duration = Duration::from_millis(500);
 
 /// A stall of the store counts as a backlog from this duration on.
 const MIN_OWN_STALL: Duration = Duration::from_secs(4);
@@ -43,9 +55,11 @@ const MIN_REPORTED_STALL: Duration = Duration::from_secs(1);
 /// What this node knows about its own backlog.
 #[derive(Default)]
 pub struct Lag {
-    /// The median backlog of the links in each of the last ticks.
+    /// The median backlog of the links in each of the last ticks, newest first.
     backlogs: [Duration; STANDING_TICK_COUNT],
     is_lagging: bool,
+    /// As of the last tick.
+    has_backlogged_link: bool,
     pub store_stall: StoreStall,
     /// Of the tunnels' pings.
     pub pause_peak: PausePeak,
@@ -104,13 +118,19 @@ impl Lag {
         self.is_lagging
     }
 
-    /// Returns how many of `subscription_count` subscriptions may end in this tick.
+    /// Returns how many of `subscription_count` subscriptions may end in this tick. None does while
+    /// the backlog shrinks.
     pub fn count_surplus(&self, subscription_count: usize) -> usize {
-        if !self.is_lagging && !self.is_store_stalled() {
+        let [newest_backlog, .., oldest_backlog] = self.backlogs;
+        let max_share = if self.is_store_stalled() {
+            MAX_STALLED_SHED_SHARE
+        } else if self.is_lagging && newest_backlog + LAG_MARGIN > oldest_backlog {
+            MAX_SHED_SHARE
+        } else {
             return 0;
-        }
+        };
         let share = self.get_backlog().div_duration_f64(FULL_SHEDDING_BACKLOG);
-        (subscription_count as f64 * share.min(MAX_SHED_SHARE)).ceil() as usize
+        (subscription_count as f64 * share.min(max_share)).ceil() as usize
     }
 }
 
@@ -150,6 +170,18 @@ impl LinkProbes {
         Some(own_backlog.min(sample.own_backlog) > limit)
     }
 
+    fn has_peer_capacity(&self) -> bool {
+        (self.sample.as_ref()).is_some_and(|sample| sample.peer_backlog <= MAX_RECEIVER_BACKLOG)
+    }
+
+    /// Only a recent echo counts. A silent link may be a partition, which another coordinator avoids.
+    fn is_backlogged(&self, now: Duration) -> bool {
+        self.sample.as_ref().is_some_and(|sample| {
+            now < sample.received_at + SAMPLE_LIFETIME
+                && Some(sample.round_trip.saturating_sub(MAX_WRITE_BACKLOG)) > self.min_round_trip
+        })
+    }
+
     /// Expires the measurements, and returns whether to send a probe.
     fn handle_tick(&mut self, now: Duration, is_store_stalled: bool) -> bool {
         if self.unanswered_since.is_none() {
@@ -173,7 +205,8 @@ impl Context {
         let now = self.now;
         let links = || self.peers.list_probes();
         let backlog = find_lower_median(links().filter_map(|link| link.find_backlog(now)));
-        self.lag.backlogs.rotate_left(1);
+        self.lag.has_backlogged_link = links().any(|link| link.is_backlogged(now));
+        self.lag.backlogs.rotate_right(1);
         self.lag.backlogs[0] = backlog.unwrap_or_default();
         let backlog = self.lag.get_backlog();
         let comparisons = links().filter_map(|link| link.is_peer_ahead(backlog));
@@ -200,11 +233,30 @@ impl Context {
         } else {
             return false;
         };
-        let ahead_ids = self.list_live_voters(shard).filter(|node_id| {
-            let link = self.peers.find_probes(*node_id);
-            link.and_then(|link| link.is_peer_ahead(self.lag.get_backlog())) == Some(true)
-        });
-        ahead_ids.count() >= required_count
+        let links = (self.list_live_voters(shard)).filter_map(|id| self.peers.find_probes(id));
+        let ahead_links = links
+            .filter(|link| link.is_peer_ahead(self.lag.get_backlog()) == Some(true))
+            .filter(|link| self.lag.is_store_stalled() || link.has_peer_capacity());
+        ahead_links.count() >= required_count
+    }
+
+    /// Returns whether a write to `shard` would wait in a backlog for its quorum. Once that is longer
+    /// than the timeout, the replica would apply only writes that have failed and are being repeated.
+    pub fn is_backlogged(&self, shard: ShardId) -> bool {
+        if !self.lag.has_backlogged_link {
+            return false;
+        }
+        let entry = self.map.get_shard(shard);
+        let is_backlogged = |id: &&NodeId| {
+            (self.peers.find_probes(**id)).is_some_and(|link| link.is_backlogged(self.now))
+        };
+        let replicas = entry.replicas.iter().filter(|id| !self.peers.is_down(**id));
+        let (reachable_count, backlogged_count) = (
+            replicas.clone().count(),
+            replicas.filter(is_backlogged).count(),
+        );
+        (reachable_count - backlogged_count + 1..=reachable_count)
+            .contains(&entry.get_quorum_size())
     }
 
     /// Tells a gateway that has sent a request to prefer other nodes, once per tick. Its own pings

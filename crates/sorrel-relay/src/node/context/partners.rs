@@ -161,8 +161,12 @@ impl Context {
 
     /// Returns whether this node votes in `shard`, and forms a majority with its live partners.
     pub fn has_live_majority(&self, shard: ShardId) -> bool {
-        let voters = self.list_live_voters(shard);
-        let partners = voters.filter(|node_id| self.partners.is_partner(shard, *node_id));
+        let (voters, record) = (
+            self.list_live_voters(shard),
+            self.partners.records.get(&shard),
+        );
+        let partners =
+            voters.filter(|id| record.is_some_and(|record| record.partner_ids.contains(id)));
         self.is_voter(shard) && partners.count() + 1 >= self.map.get_shard(shard).get_quorum_size()
     }
 

@@ -1,4 +1,4 @@
-//! Tells a silent counterpart from the ordinary pauses of a cluster (`journal/slow-nodes.md`).
+//! Tells a silent counterpart from the ordinary pauses of a cluster (`journal/decisions/slow-nodes.md`).
 //!
 //! Busy threads pause for tens of milliseconds. A detector with fixed limits reacts to every such
 //! pause, and each reaction repeats writes and opens channels on other nodes.

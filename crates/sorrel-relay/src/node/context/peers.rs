@@ -37,6 +37,8 @@ pub struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Each neighbor, and the shards of which both nodes are replicas.
     neighbors: BTreeMap<NodeId, Vec<ShardId>>,
+    /// Those that are not `Normal`. Every write looks here, and it is nearly always empty.
+    space_levels: BTreeMap<NodeId, SpaceLevel>,
 }
 
 #[derive(Default)]
@@ -45,7 +47,6 @@ pub struct Peer {
     pub map_version: Option<MapVersion>,
     /// The last one that the peer has named. A replaced link may still deliver messages.
     pub history: Option<History>,
-    pub space_level: SpaceLevel,
     /// Its cells in the shards of which both nodes are replicas, at its last heartbeat.
     pub shared_cell_count: u64,
     /// That of this node's last heartbeat to it.
@@ -124,10 +125,17 @@ impl Peers {
         (peers.filter_map(|(id, peer)| update(&mut peer.probes).then_some(*id))).collect()
     }
 
-    /// Returns the space level of a live peer. One that is not live cannot block writes.
-    pub fn find_space_level(&self, node_id: NodeId) -> Option<SpaceLevel> {
-        let peer = self.peers.get(&node_id)?;
-        peer.live_since.map(|_| peer.space_level)
+    pub fn set_space_level(&mut self, node_id: NodeId, level: SpaceLevel) {
+        match level {
+            SpaceLevel::Normal => self.space_levels.remove(&node_id),
+            _ => self.space_levels.insert(node_id, level),
+        };
+    }
+
+    /// A peer that is not live cannot block writes, so its level is `Normal`.
+    pub fn get_space_level(&self, node_id: NodeId) -> SpaceLevel {
+        let level = self.space_levels.get(&node_id).copied();
+        level.filter(|_| self.is_live(node_id)).unwrap_or_default()
     }
 
     pub fn get_shared_cell_count(&self, node_id: NodeId) -> u64 {

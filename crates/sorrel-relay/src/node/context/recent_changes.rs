@@ -93,11 +93,6 @@ impl RecentChanges {
         Some(change?.time)
     }
 
-    /// Returns whether `range` has changed from `since` on.
-    pub fn has_change(&self, shard: ShardId, range: MailboxRange, since: Duration) -> bool {
-        self.list_changes(shard, range, since).next().is_some()
-    }
-
     /// Returns the newest first.
     fn list_changes(
         &self,

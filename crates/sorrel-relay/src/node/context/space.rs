@@ -90,11 +90,11 @@ impl Context {
     pub fn has_repair_space(&self, source_id: NodeId) -> bool {
         let can_catch_up =
             || self.count_missing_cells(source_id) <= self.space.cell_count / MISSING_CELLS_DIVISOR;
-        match self.peers.find_space_level(source_id) {
+        match self.peers.get_space_level(source_id) {
             _ if self.space.get_level() < SpaceLevel::Critical => true,
             // It has stored these cells beyond its own capacity.
-            Some(SpaceLevel::Full) => true,
-            Some(SpaceLevel::Critical) => self.space.has_repair_capacity(),
+            SpaceLevel::Full => true,
+            SpaceLevel::Critical => self.space.has_repair_capacity(),
             _ => self.space.has_repair_capacity() && can_catch_up(),
         }
     }
@@ -117,7 +117,7 @@ impl Context {
     pub fn get_shard_space_level(&self, shard: ShardId) -> SpaceLevel {
         let replicas = self.map.get_shard(shard).replicas.iter();
         replicas
-            .filter_map(|node_id| self.peers.find_space_level(*node_id))
+            .map(|node_id| self.peers.get_space_level(*node_id))
             .fold(self.space.get_level(), SpaceLevel::max)
     }
 }

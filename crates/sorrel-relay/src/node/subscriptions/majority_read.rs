@@ -7,14 +7,14 @@ use sorrel_wire::frame::NodeId;
 
 use super::SubscriptionId;
 use crate::map::MAX_REPLICA_COUNT;
-use crate::message::{CellRange, ReplicaSet, SyncQuery};
+use crate::message::{ChangeQuery, ReplicaSet, SyncQuery};
 use crate::node::context::Context;
 use crate::node::interface::MailboxSubscription;
 use crate::node::sync::{PullOutcome, PullResult, Pulls, Purpose};
 
 pub struct MajorityRead {
     pub attempt_count: u32,
-    number: u64,
+    pub number: u64,
     running_count: usize,
     /// In the order of the replicas, the partners of each whose pull is complete.
     partner_sets: [Option<ReplicaSet>; MAX_REPLICA_COUNT],
@@ -48,7 +48,7 @@ impl MajorityRead {
             peer_ids.push(context.get_node_id());
             SyncQuery::Seal(mailbox_id, summary)
         } else {
-            SyncQuery::Cells(mailbox_id, CellRange::default(), summary)
+            SyncQuery::Changes(ChangeQuery::from_summary(mailbox_id, summary))
         };
         for peer_id in &peer_ids {
             let purpose = Purpose::Subscription(id, number);

@@ -202,6 +202,10 @@ impl Subscription {
         ReadProgress::Unchanged
     }
 
+    pub fn is_reading(&self, number: u64) -> bool {
+        matches!(&self.phase, Phase::Reading(read) if read.number == number)
+    }
+
     pub fn has_pushed(&self) -> bool {
         self.has_pushed
     }

@@ -1,5 +1,5 @@
-//! Steps of pulls that wait for a later flush, because this one has used its budget for them. To the
-//! protocol, the network has delayed them.
+//! Steps of pulls that wait for a later flush, because this one has used its budget for them, or for a
+//! later tick, because repair has used its share of a saturated thread. To the protocol, the network has delayed them.
 
 use std::collections::VecDeque;
 
@@ -8,21 +8,23 @@ use sorrel_wire::frame::NodeId;
 use super::Pulls;
 use crate::message::{PeerMessage, SyncAnswer, SyncQuery};
 use crate::node::context::Context;
+use crate::node::context::scheduler::WeightedScheduler;
 
 /// Beyond this many steps in a queue, further ones are dropped, as a full link drops them.
 const MAX_STEP_COUNT: usize = 1 << 15;
 
 #[derive(Default)]
 pub struct PostponedSteps {
-    /// Those of quorum reads, for which devices may be waiting, and then the others.
+    /// The urgent ones, and then the others.
     queues: [VecDeque<(NodeId, PeerMessage)>; 2],
     /// The queue that had the last turn.
     last_index: usize,
 }
 
 impl PostponedSteps {
-    pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
+    /// Returns whether the next flush would handle a step.
+    pub fn has_ready_step(&self, scheduler: &WeightedScheduler) -> bool {
+        !self.queues[0].is_empty() || (!self.queues[1].is_empty() && scheduler.has_sync_credit())
     }
 
     /// Returns `message` if it should be handled now.
@@ -34,19 +36,19 @@ impl PostponedSteps {
         message: PeerMessage,
     ) -> Option<PeerMessage> {
         // The pages of an import must keep their order, and have a window of their own.
-        let is_quorum_read = match &message {
+        let is_urgent = match &message {
             PeerMessage::SyncRequest(request) if !matches!(request.query, SyncQuery::Page(_)) => {
-                request.is_quorum_read
+                request.is_urgent
             }
             PeerMessage::SyncResponse(response)
                 if !matches!(response.answer, SyncAnswer::Page(_) | SyncAnswer::Equal) =>
             {
-                pulls.is_quorum_read(response.request_id)
+                pulls.is_urgent(response.request_id)
             }
             _ => return Some(message),
         };
-        let queue = &mut self.queues[usize::from(!is_quorum_read)];
-        if queue.is_empty() && context.scheduler.can_sync() {
+        let queue = &mut self.queues[usize::from(!is_urgent)];
+        if queue.is_empty() && context.scheduler.can_sync(is_urgent) {
             return Some(message);
         }
         if queue.len() < MAX_STEP_COUNT {
@@ -57,10 +59,11 @@ impl PostponedSteps {
 
     /// Returns the next step, if the budget allows one. The queues take turns.
     pub fn poll_step(&mut self, context: &Context) -> Option<(NodeId, PeerMessage)> {
-        if !self.queues[1 - self.last_index].is_empty() {
-            self.last_index = 1 - self.last_index;
-        }
-        self.queues[self.last_index].pop_front_if(|_| context.scheduler.can_sync())
+        let scheduler = &context.scheduler;
+        let mut indexes = [1 - self.last_index, self.last_index].into_iter();
+        self.last_index = indexes
+            .find(|index| !self.queues[*index].is_empty() && scheduler.can_sync(*index == 0))?;
+        self.queues[self.last_index].pop_front()
     }
 
     pub fn drop_steps(&mut self, node_id: NodeId) {

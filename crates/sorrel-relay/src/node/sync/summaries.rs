@@ -126,6 +126,7 @@ pub fn list_cells(
         }
     }
     context.scheduler.record_sync_cost(visited_count);
+    context.scheduler.record_lookups(list.cell_ids.len());
     context.counters.listed_cells += visited_count as u64;
     Ok(list)
 }

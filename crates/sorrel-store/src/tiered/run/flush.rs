@@ -104,13 +104,7 @@ impl<'a> Flush<'a> {
             output.sync_file()?;
         }
         for output in outputs {
-            let descriptors = self.runs.iter_mut().map(|run| &mut run.descriptor);
-            for descriptor in descriptors.filter(|run| run.file_id == output.file_id) {
-                let file_bytes = output.get_written_bytes();
-                descriptor.shared_file_bytes =
-                    (file_bytes > descriptor.get_disk_bytes()).then_some(file_bytes);
-            }
-            output.keep_file();
+            output.keep_shared_file(&mut self.runs);
         }
         Ok(self.runs)
     }

@@ -43,19 +43,44 @@ struct Source<'a> {
     remaining_count: u32,
 }
 
+/// Writes the runs of `merges` to one file, and syncs that. On failure it leaves no file, and returns
+/// the index of the merge that failed.
+pub(in crate::tiered) fn write_runs(
+    context: &Arc<Context>,
+    file_id: RunId,
+    merges: &[Merge],
+) -> Result<Vec<Option<Run>>, (usize, StoreError)> {
+    let output = Output::create(context, file_id, SYNC_BYTES).map_err(|error| (0, error))?;
+    let (mut output, mut runs) = (output.with_pace(&context.merge_pace), Vec::new());
+    for (index, merge) in merges.iter().enumerate() {
+        let run;
+        (run, output) = merge
+            .write_run(context, output)
+            .map_err(|error| (index, error))?;
+        runs.push(run);
+    }
+    if runs.iter().any(Option::is_some) {
+        output.sync_file().map_err(|error| (0, error))?;
+        output.keep_shared_file(runs.iter_mut().flatten());
+    }
+    Ok(runs)
+}
+
 impl Merge {
-    /// Writes and syncs the merged run, unless it would be empty.
-    pub fn write_run(&self, context: &Arc<Context>) -> Result<Option<Run>, StoreError> {
+    /// Appends the merged run to `output`, unless it would be empty.
+    fn write_run(
+        &self,
+        context: &Context,
+        output: Output,
+    ) -> Result<(Option<Run>, Output), StoreError> {
         let Some(shard) = self.inputs.first().map(|run| run.shard) else {
-            return Ok(None);
+            return Ok((None, output));
         };
         let entry_count = self
             .inputs
             .iter()
             .map(|run| run.count_entries(self.range))
             .sum();
-        let output =
-            Output::create(context, self.output_id, SYNC_BYTES)?.with_pace(&context.merge_pace);
         let mut writer = RunWriter::new(
             output,
             shard,
@@ -73,7 +98,7 @@ impl Merge {
             let record = run.read_record(entry, ReadMode::Blocking)?;
             writer.add_record(mailbox_id, &record, digest)?;
         }
-        writer.finish_file()
+        writer.finish_run()
     }
 
     fn merge_mailboxes(&self, context: &Context, writer: &mut RunWriter) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use super::Run;
 use super::format::{BODY_BYTES, MIN_DIRECT_BYTES, RunId, count_index_bytes};
 use crate::StoreError;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, sync_or_fail};
@@ -158,6 +159,16 @@ impl Output {
     /// Must follow [`Self::sync_file`].
     pub fn keep_file(mut self) {
         self.is_complete = true;
+    }
+
+    /// The same for a file that may have several of `runs`, whose descriptors then get its size.
+    pub fn keep_shared_file<'a>(self, runs: impl IntoIterator<Item = &'a mut Run>) {
+        let descriptors = runs.into_iter().map(|run| &mut run.descriptor);
+        for descriptor in descriptors.filter(|run| run.file_id == self.file_id) {
+            descriptor.shared_file_bytes =
+                (self.written_bytes > descriptor.get_disk_bytes()).then_some(self.written_bytes);
+        }
+        self.keep_file();
     }
 
     fn write_whole_blocks(&mut self) -> Result<(), StoreError> {

@@ -1,4 +1,4 @@
-//! Selects the recipients that share one upload of a run (`journal/upload-once.md`).
+//! Selects the recipients that share one upload of a run (`journal/decisions/upload-once.md`).
 //!
 //! Recipients wait for others only while they have open requests themselves. So no timer is needed,
 //! and a mailbox that does not answer stops no other.

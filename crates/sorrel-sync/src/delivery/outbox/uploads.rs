@@ -20,7 +20,6 @@ use crate::history::{History, StoredRecord};
 use crate::mailbox::reader::Reader;
 use crate::message::envelope::{CellSealer, MessageKind};
 use crate::message::{Report, encode_record};
-use crate::peers::exchange::schedule_acknowledgment;
 use crate::roster::group::Group;
 use crate::transport::context::Context;
 use crate::transport::outgoing::{MessageKeys, OutgoingMessage};
@@ -33,8 +32,8 @@ pub(super) struct PeerUpload {
     pub upload: Upload<Label>,
     /// No upload of this process has had a later record of the current identity.
     queued_seq: u64,
-    /// A queued cell has taken the place of a status with the acknowledgment.
-    carries_acknowledgment: bool,
+    /// The acknowledgment in a copy that the relay has just confirmed.
+    confirmed_report: Option<Report>,
     /// A release from the recipient's mailbox was under way in the last commit.
     was_evicting: bool,
 }
@@ -44,6 +43,8 @@ pub(super) struct Label {
     /// The records between this one and `id` are erased, and get no copy.
     after_seq: u64,
     payload: Bytes,
+    /// The acknowledgment in its last cell.
+    report: Option<Report>,
 }
 
 /// What the outbox reads of the other components.
@@ -135,19 +136,15 @@ impl Outbox {
                 context.counters.outbox_steps += 1;
                 self.leases.renew_lease(peer_id, &mut context.timers);
             }
-            while let Some(Label { id, after_seq, .. }) = peer.upload.pop_confirmed() {
-                self.stored.confirm_copies(peer_id, after_seq, id, history);
+            while let Some(label) = peer.upload.pop_confirmed() {
+                (self.stored).confirm_copies(peer_id, label.after_seq, label.id, history);
+                peer.confirmed_report = label.report.or(peer.confirmed_report.take());
                 if let Some(&Label { id, after_seq, .. }) = peer.upload.iterate_labels().next() {
                     let seq = id.seq - 1;
                     (self.stored).confirm_copies(peer_id, after_seq, BlobId { seq, ..id }, history);
                 }
             }
             let refusal = peer.upload.get_last_refusal();
-            if peer.upload.is_empty() {
-                peer.carries_acknowledgment = false;
-            } else if refusal.is_some() && std::mem::take(&mut peer.carries_acknowledgment) {
-                schedule_acknowledgment(peer_id, context);
-            }
             let stored_refusal = self.stored.refusals.get(&peer_id).copied();
             has_relay_recovered |= is_independent_of_recipient(stored_refusal) && refusal.is_none();
             if refusal != stored_refusal {
@@ -289,6 +286,13 @@ impl Outbox {
         if (context.session).is_under_pressure(inputs.group.get_address(peer_id)) {
             self.skip_remaining_history(peer_id, inputs.history);
         }
+        // Only now does that copy take the place of a status, because a later process would upload it without a report.
+        let peer = self.uploads.get_mut(&peer_id);
+        if let Some(report) = peer.and_then(|peer| peer.confirmed_report.take())
+            && report.summaries == (inputs.build_report)(peer_id).summaries
+        {
+            context.timers.stop(Timer::Acknowledgment(peer_id));
+        }
         let has_history = (self.find_remaining_history(peer_id, inputs.history)).is_some();
         let first_id = self.find_next_blob(peer_id, None, inputs.history);
         if first_id.is_none() && self.stored.refusals.contains_key(&peer_id) {
@@ -304,7 +308,7 @@ impl Outbox {
             entry => entry.or_insert_with(|| PeerUpload {
                 upload: Upload::new(refusal),
                 queued_seq: 0,
-                carries_acknowledgment: false,
+                confirmed_report: None,
                 was_evicting: false,
             }),
         };
@@ -316,7 +320,6 @@ impl Outbox {
             .is_some_and(|label| Some(label.id) != first_id)
         {
             peer.upload = Upload::new(refusal);
-            schedule_acknowledgment(peer_id, context);
         }
         peer.upload.should_limit_overshoot = has_history;
         let was_empty = peer.upload.is_empty();
@@ -417,18 +420,16 @@ impl Outbox {
             peer.queued_seq = seq;
         }
         // The relay keeps the first version of a cell, so a replay's report might never arrive.
-        let timer = Timer::Acknowledgment(peer_id);
-        if is_new
+        let may_carry_report = is_new
             && peer.upload.is_empty()
             && message.keys.has_priority()
-            && context.timers.is_set(timer)
-        {
-            let report = codec::encode(&(inputs.build_report)(peer_id));
-            if report.len() <= message.count_padding_bytes() {
-                message.report = report.into();
-                peer.carries_acknowledgment = true;
-                context.timers.stop(timer);
+            && context.timers.is_set(Timer::Acknowledgment(peer_id));
+        let mut report = may_carry_report.then(|| (inputs.build_report)(peer_id));
+        match report.as_ref().map(codec::encode) {
+            Some(bytes) if bytes.len() <= message.count_padding_bytes() => {
+                message.report = bytes.into()
             }
+            _ => report = None,
         }
         let (id, is_first) = (BlobId { sender, seq }, peer.upload.is_empty());
         peer.upload.push_message(
@@ -436,6 +437,7 @@ impl Outbox {
             Label {
                 id,
                 after_seq,
+                report,
                 payload,
             },
         );

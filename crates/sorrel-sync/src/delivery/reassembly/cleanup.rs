@@ -6,8 +6,9 @@
 //! - Its first fragment names records that are applied, or a status that is not the newest.
 //! - It is a transfer, and no record is missing.
 //! - Its sender is no member, and the sealed mailboxes are drained.
-//! - It is a status, lacks its first fragment or names a lost record, and no record is missing that its
-//!   sender had signed when it answered a later [request](super::head_requests).
+//! - It is a status or an original, and no record is missing that its sender had signed when it answered a
+//!   later [request](super::head_requests). An original with its first fragment causes that request only after a
+//!   delay. It is usually still being uploaded, but a restored sender may never have had it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,8 @@ use crate::base::database::{Database, Key, PagedScan, Table};
 use crate::base::identity::DeviceId;
 use crate::base::record::RecordHeader;
 use crate::base::storage::StorageResult;
+use crate::base::timers::Timer;
+use crate::base::timing::FRAGMENT_CHECK_DELAY;
 use crate::delivery::repair::Repair;
 use crate::history::{History, StoredRecord};
 use crate::message::envelope::{FRAGMENT_BYTES, MessageKind};
@@ -25,6 +28,7 @@ use crate::message::{RecordBatch, Status};
 use crate::peers::exchange::Exchange;
 use crate::roster::Roster;
 use crate::roster::group::Group;
+use crate::transport::context::Context;
 
 /// Most storage for the incomplete messages of one sender, in cells: twice a default mailbox. An
 /// unmodified sender leaves at most one mailbox of them, when it releases a backlog that is partly read.
@@ -52,8 +56,10 @@ impl Reassembly {
     pub fn delete_superseded(
         &mut self,
         inputs: CleanupInputs,
-        database: &mut Database,
+        context: &mut Context,
     ) -> StorageResult {
+        let (database, timers) = (&mut context.database, &mut context.timers);
+        let is_check_due = timers.take_expired(Timer::FragmentCheck);
         let (group, history) = (inputs.group, &mut *inputs.history);
         let answered = self
             .head_requests
@@ -68,10 +74,14 @@ impl Reassembly {
         // An answer and the originals duplicate each other, and the slower of them may stay incomplete.
         let is_repaired = is_complete && !self.requested_ids.is_empty();
         let is_due = inputs.is_new_drain
+            || is_check_due
             || is_repaired && change_count > self.cleaned_change_count
             || !answered.is_empty()
             || is_complete && !was_complete
             || change_count >= self.cleaned_change_count + CLEANUP_INTERVAL_CHANGES;
+        if self.stored.partial_count == 0 {
+            timers.stop(Timer::FragmentCheck);
+        }
         if !is_due || self.stored.partial_count == 0 {
             return Ok(());
         }
@@ -84,9 +94,7 @@ impl Reassembly {
                 continue;
             }
             let is_identified = match id.kind {
-                MessageKind::Original => {
-                    partial.has_fragment(0) && !is_reported_lost(id, history, database)?
-                }
+                MessageKind::Original => partial.has_fragment(0) && !is_check_due,
                 // It may have been for an earlier ID of this device, whose counters are unrelated.
                 MessageKind::Status => false,
                 MessageKind::Transfer => true,
@@ -104,8 +112,7 @@ impl Reassembly {
                 }
                 _ if !partial.has_fragment(0) => is_covered,
                 MessageKind::Original => {
-                    is_covered && !is_identified
-                        || are_records_applied(&partial, history, database)?
+                    is_covered || are_records_applied(&partial, history, database)?
                 }
                 MessageKind::Status => {
                     let counter = Status::read_counter(&read_start(id, database)?);
@@ -120,11 +127,15 @@ impl Reassembly {
             *cell_counts.entry(sender).or_default() += partial.count_stored_cells();
             // On an open connection, the first fragment may only be late.
             let may_ask = inputs.is_new_drain
+                || is_check_due
                 || answered.contains_key(&sender)
                 || is_repaired && !was_complete;
             if may_ask && !is_identified {
                 self.head_requests
                     .start_request(sender, change_count, false);
+            }
+            if id.kind == MessageKind::Original {
+                timers.start(Timer::FragmentCheck, FRAGMENT_CHECK_DELAY);
             }
         }
         cell_counts.retain(|_, &mut cell_count| cell_count > MAX_CELLS_PER_SENDER);
@@ -213,39 +224,18 @@ fn are_records_applied(
     Ok(true)
 }
 
-/// Returns whether a loss report covers the number of a record that the message `id` names. After a
-/// fork, that may be another record.
-fn is_reported_lost(
-    id: MessageId,
-    history: &History,
-    database: &mut Database,
-) -> StorageResult<bool> {
-    let batch = codec::decode_next::<RecordBatch>(&mut &*read_start(id, database)?);
-    Ok(batch.unwrap_or_default().iter().any(|copy| {
-        let seq = copy.header.parent.seq.saturating_add(1);
-        let stream = history.get_stream(copy.header.author);
-        stream.is_some_and(|stream| stream.is_reported_lost(seq))
-    }))
-}
-
 /// The signature covers the blob's hash, so it identifies a record whose signature was verified.
 fn is_applied(
     header: &RecordHeader,
     history: &History,
     database: &mut Database,
 ) -> StorageResult<bool> {
-    let prefix = Key::new(Table::Record)
-        .with_device(header.author)
-        .with_integer(header.parent.seq.saturating_add(1));
-    let mut records = PagedScan::<StoredRecord>::with_prefix(prefix);
-    while let Some((_, record)) = records.read_next(database)? {
-        let is_stub = record.is_erased()
-            && record.header.get_signature_prefix() == header.get_signature_prefix();
-        if is_stub || record.header.signature == header.signature {
-            return Ok(!history.awaits_unproven_blob(&record));
-        }
-    }
-    Ok(false)
+    let seq = header.parent.seq.saturating_add(1);
+    let records = StoredRecord::list_applied(header.author, seq, database)?;
+    Ok(records.iter().any(|record| {
+        record.header.get_signature_prefix() == header.get_signature_prefix()
+            && !history.awaits_unproven_blob(record)
+    }))
 }
 
 /// Returns the first fragment of the message `id`, and the consecutive ones that arrived with it.

@@ -78,6 +78,13 @@ impl Components {
         self.schedule_full_statuses(context);
     }
 
+    /// A member has said that `device_id` has had a copy. Without an entry for that, a backup may answer under that ID.
+    pub(super) fn record_copy(&mut self, device_id: DeviceId) {
+        if !self.roster.has_copy(device_id) && self.history.record_copy(device_id) {
+            self.repair.forget_answers();
+        }
+    }
+
     /// Stops waiting for the original once the epoch is known to be the last.
     pub(super) fn finish_restore(&mut self, context: &mut Context) -> StorageResult {
         if self.completeness.can_finish_restore() && self.reader.is_checked() {

@@ -1,7 +1,7 @@
 //! Sizes a subscription's credit by the rate of the link.
 //!
 //! Nothing overtakes cells that the relay has pushed. On a slow link, a response or a small blob
-//! therefore waits behind all the credit of a large one (`journal/large-blobs.md`).
+//! therefore waits behind all the credit of a large one (`journal/decisions/large-blobs.md`).
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! A cell is acked after the commit that stores what it carries, so a crash in between causes a
 //! redelivery and no loss. An ack costs a gateway and three replicas more than the cell's push, so
-//! live cells wait briefly to share one (`journal/gateway-threads-and-batching.md`).
+//! live cells wait briefly to share one (`journal/decisions/gateway-threads-and-batching.md`).
 
 use sorrel_wire::frame::Tag;
 use sorrel_wire::loss::LossNotice;

@@ -4,10 +4,10 @@
 
 use bytes::{BufMut, Bytes};
 use rand::{CryptoRng, RngExt};
+use sorrel_wire::aead::SivKey;
 use sorrel_wire::aead::{Nonce, TAG_BYTES};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::WriteRequest;
-use sorrel_wire::primitives::Aes256GcmSiv;
 use sorrel_wire::shared::{
     MaskKey, SHARED_BODY_BYTES, SHARED_PREFIX_BYTES, SharedBodies, SharedWriteRequest,
     apply_key_stream, compute_body_digest,
@@ -104,7 +104,9 @@ impl CellKey {
         (prefix[..HINT_BYTES] == self.compute_shared_hint(&cell.id)).then_some(())?;
         let (cipher, mut header) = (self.derive_header_cipher(), prefix[HINT_BYTES..].to_vec());
         let associated_data = build_associated_data(mailbox_id, &cell.id, body);
-        let header = cipher.open(build_nonce(&cell.id), &associated_data, &mut header)?;
+        let header = cipher
+            .open(build_nonce(&cell.id), &associated_data, &mut header)
+            .ok()?;
         let (fields, seed) = header.split_first_chunk::<FIELD_BYTES>()?;
         let (kind, offset) = (fields[1] >> 6, usize::from(fields[1] & 63));
         let is_valid = fields[0] == SHARED_FORMAT_VERSION
@@ -127,8 +129,8 @@ impl CellKey {
         derive_bytes("shared hint", &[&self.hint_key.0, &id.0])
     }
 
-    fn derive_header_cipher(&self) -> Aes256GcmSiv {
-        Aes256GcmSiv::new(&derive_bytes("shared header key", &[&self.cipher_key.0]))
+    fn derive_header_cipher(&self) -> SivKey {
+        SivKey::new(&derive_bytes("shared header key", &[&self.cipher_key.0]))
     }
 
     fn derive_mask_keys(&self, mailbox_id: &MailboxId, seed: &[u8]) -> [MaskKey; 2] {

@@ -14,6 +14,7 @@ use sorrel_wire::frame::{DeviceFrame, MessageQueue, Tag, UpstreamBody, UpstreamF
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteResponse};
 use sorrel_wire::shared::SharedOutput;
 
+use super::congestion::{Congestion, MAX_SAMPLED_CELLS};
 use super::credit::Credit;
 use super::ping_schedule::PingSchedule;
 use super::upload_window::UploadWindow;
@@ -40,6 +41,8 @@ pub(super) struct Connection {
     subscription: Option<Subscription>,
     /// The cell count and send time of each request that has succeeded since the last commit.
     answered: Vec<(usize, Instant)>,
+    /// The send time of each sampled request that has ended since the last commit.
+    samples: Vec<Instant>,
     /// The highest tag with a response. The earlier requests have passed the link too.
     answered_tag: Tag,
     /// Each frame gets its own message, because the gateway reads only whole ones.
@@ -74,6 +77,8 @@ struct OpenRequest {
     epoch: Option<u64>,
     cell_count: usize,
     sent_at: Instant,
+    /// It has followed so few cells that its latency is the relay's.
+    is_sampled: bool,
 }
 
 struct Subscription {
@@ -102,6 +107,7 @@ impl Default for Connection {
             round_trip_time: None,
             subscription: None,
             answered: Vec::new(),
+            samples: Vec::new(),
             answered_tag: Tag(0),
             should_separate_frames: false,
             closed_messages: VecDeque::new(),
@@ -164,6 +170,7 @@ impl Connection {
             epoch: address.epoch,
             cell_count,
             sent_at: now,
+            is_sampled: self.open_cell_count + cell_count <= MAX_SAMPLED_CELLS,
         };
         self.requests.insert(tag, request);
         self.open_cell_count += cell_count;
@@ -380,6 +387,20 @@ impl Connection {
         }
     }
 
+    /// Passes the requests that have ended since the last call to `congestion`, and returns its estimate.
+    pub fn estimate_congestion(&mut self, congestion: &mut Congestion, now: Instant) -> Duration {
+        let transit_time = 2 * self.round_trip_time.unwrap_or_default();
+        let measure_delay = |sent_at| now.duration_since(sent_at).saturating_sub(transit_time);
+        for sent_at in self.samples.drain(..) {
+            congestion.record_sample(measure_delay(sent_at), now);
+        }
+        // A request that a later one has overtaken shows only that its own shard is slow.
+        let oldest = self.requests.range(self.answered_tag..).next();
+        let oldest = oldest.filter(|(_, request)| request.is_sampled);
+        let open_delay = oldest.map(|(_, request)| measure_delay(request.sent_at));
+        congestion.estimate_delay(open_delay.unwrap_or_default(), now)
+    }
+
     fn find_subscription(&mut self, tag: Tag) -> Option<&mut Subscription> {
         self.subscription
             .as_mut()
@@ -389,6 +410,7 @@ impl Connection {
     fn take_request(&mut self, tag: Tag) -> Option<OpenRequest> {
         let request = self.requests.remove(&tag)?;
         self.open_cell_count -= request.cell_count;
+        (self.samples).extend(request.is_sampled.then_some(request.sent_at));
         Some(request)
     }
 

@@ -1,7 +1,7 @@
 //! The credit of one connection: its balance, and the writes that wait for a redemption.
 //!
 //! What is left of the balance is lost with the connection. So a redemption is about as large as
-//! what the connection has spent so far, within limits (`journal/budgets.md`). Every connection retries
+//! what the connection has spent so far, within limits (`journal/decisions/budgets.md`). Every connection retries
 //! a refused upload, so a redemption for such retries alone covers exactly their cost.
 
 use std::collections::{BTreeSet, VecDeque};

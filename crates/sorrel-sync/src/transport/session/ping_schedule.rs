@@ -2,7 +2,7 @@
 //!
 //! Pings keep NAT entries and proxies' connections, whose timeouts differ between networks. So the
 //! interval rises while connections survive it, and falls when one ends during a silence
-//! (`journal/idle-connections.md`).
+//! (`journal/decisions/idle-connections.md`).
 
 use std::time::Duration;
 

@@ -194,3 +194,32 @@ fn appends_entries_for_stored_blobs_that_the_inbox_had_skipped() {
 
     assert_eq!(list_recovered_seqs(&mut process), [1, 2, 3]);
 }
+
+/// A storage that 0.2.0 has converted has no result of that search, which reads no packed record.
+#[test]
+fn searches_for_omissions_before_an_offline_call_packs_records() {
+    use crate::base::database::{Key, Singleton};
+
+    for is_deletion in [false, true] {
+        let mut scenario = build_scenario(1, 2, true);
+        let mut process = scenario.relay.open_device(&scenario.storage).unwrap();
+        process.commit();
+        let result_key = Key::from(Singleton::UnprovenSeqs);
+        let mut entries = scenario.storage.list_entries();
+        entries.retain(|(key, _)| **key != *result_key);
+        let storage = SharedStorage::from_entries(entries);
+        let mut process = scenario.relay.open_device(&storage).unwrap();
+        let device = &mut process.device;
+        device.handle_disconnected();
+
+        match is_deletion {
+            true => device.delete_blobs(&[]).unwrap(),
+            false => drop(device.prune(None).unwrap()),
+        }
+
+        // Without a connection, a commit does not search.
+        process.commit();
+        let entries = storage.list_entries();
+        assert!(entries.iter().any(|(key, _)| **key == *result_key));
+    }
+}

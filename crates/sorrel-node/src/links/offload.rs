@@ -1,0 +1,130 @@
+//! How many groups of links have a thread of their own.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use sorrel_relay::NodeConfig;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A further thread starts after this many consecutive busy samples.
+const BUSY_SAMPLE_COUNT: u32 = 3;
+
+/// The last thread ends after this many consecutive samples in which it and the node's thread together
+/// were below [`RETURN_FACTOR`] of the threshold.
+const QUIET_SAMPLE_COUNT: u32 = 20;
+const RETURN_FACTOR: f64 = 0.9;
+
+const DEFAULT_PERCENT: u8 = 80;
+
+const GROUP_COUNT: usize = 2;
+
+/// It measures CPU time. A thread that only waits for a CPU would gain nothing by another thread.
+pub struct OffloadPolicy {
+    threshold: f64,
+    max_thread_count: usize,
+    thread_count: usize,
+    sampled_at: Duration,
+    node_cpu_time: Duration,
+    busy_count: u32,
+    quiet_count: u32,
+}
+
+impl OffloadPolicy {
+    pub fn new(config: &NodeConfig) -> Self {
+        let thread_count = (config.worker_threads).or(std::thread::available_parallelism().ok());
+        Self::from_limits(
+            config.link_thread_percent.unwrap_or(DEFAULT_PERCENT),
+            thread_count.map_or(1, usize::from),
+        )
+    }
+
+    pub fn is_sample_due(&self, now: Duration) -> bool {
+        now >= self.sampled_at + SAMPLE_INTERVAL
+    }
+
+    /// Returns the number of link threads. `node_cpu_time` is the total of the node's thread, and
+    /// `worker_time` is that of the last link thread since the previous sample.
+    pub fn record_sample(
+        &mut self,
+        now: Duration,
+        node_cpu_time: Duration,
+        worker_time: Duration,
+    ) -> usize {
+        let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
+        let node_time = node_cpu_time - std::mem::replace(&mut self.node_cpu_time, node_cpu_time);
+        let is_busy = node_time.div_duration_f64(elapsed) >= self.threshold;
+        let is_quiet =
+            (node_time + worker_time).div_duration_f64(elapsed) < self.threshold * RETURN_FACTOR;
+        self.busy_count = u32::from(is_busy) * self.busy_count.saturating_add(1);
+        self.quiet_count = u32::from(is_quiet) * self.quiet_count.saturating_add(1);
+        if self.busy_count >= BUSY_SAMPLE_COUNT && self.thread_count < self.max_thread_count {
+            (self.thread_count, self.busy_count) = (self.thread_count + 1, 0);
+        } else if self.quiet_count >= QUIET_SAMPLE_COUNT && self.thread_count > 0 {
+            (self.thread_count, self.quiet_count) = (self.thread_count - 1, 0);
+        }
+        self.thread_count
+    }
+
+    /// `total_thread_count` includes the node's thread.
+    fn from_limits(threshold_percent: u8, total_thread_count: usize) -> Self {
+        Self {
+            threshold: f64::from(threshold_percent) / 100.0,
+            max_thread_count: (total_thread_count - 1).min(GROUP_COUNT),
+            thread_count: 0,
+            sampled_at: Duration::ZERO,
+            node_cpu_time: Duration::ZERO,
+            busy_count: 0,
+            quiet_count: 0,
+        }
+    }
+}
+
+/// Returns the CPU time of the calling thread.
+pub fn read_thread_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::try_from(time).expect("CPU time is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of link threads after `sample_count` samples with these percentages.
+    fn record_samples(policy: &mut OffloadPolicy, sample_count: u32, percents: [u32; 2]) -> usize {
+        let [node_time, worker_time] = percents.map(|percent| SAMPLE_INTERVAL * percent / 100);
+        for _ in 0..sample_count {
+            let now = policy.sampled_at + SAMPLE_INTERVAL;
+            assert!(policy.is_sample_due(now));
+            policy.record_sample(now, policy.node_cpu_time + node_time, worker_time);
+        }
+        policy.thread_count
+    }
+
+    #[test]
+    fn starts_threads_quickly_and_keeps_them_while_their_work_would_not_fit() {
+        let mut policy = OffloadPolicy::from_limits(70, 8);
+        for (sample_count, percents, expected_count) in [
+            (100, [69, 0], 0),
+            (2, [100, 0], 0),
+            (1, [10, 0], 0),
+            (3, [75, 0], 1),
+            (100, [45, 30], 1),
+            (100, [95, 60], 2),
+            (19, [30, 20], 2),
+            (1, [30, 20], 1),
+            (20, [30, 20], 0),
+        ] {
+            let thread_count = record_samples(&mut policy, sample_count, percents);
+            assert_eq!(thread_count, expected_count, "percents={percents:?}");
+        }
+    }
+
+    #[test]
+    fn starts_no_more_threads_than_there_are_cpus() {
+        for (cpu_count, expected_count) in [(1, 0), (2, 1), (3, 2), (64, 2)] {
+            let mut policy = OffloadPolicy::from_limits(70, cpu_count);
+            assert_eq!(record_samples(&mut policy, 10, [100, 0]), expected_count);
+        }
+    }
+}

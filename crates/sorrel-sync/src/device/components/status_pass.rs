@@ -1,0 +1,49 @@
+//! The end of a [status pass](crate::transport::status_pass).
+
+use std::collections::BTreeSet;
+
+use super::Components;
+use crate::base::storage::StorageResult;
+use crate::roster::group::Group;
+use crate::transport::context::Context;
+
+impl Components {
+    /// Ends a pass that has read the mailbox, unless it waits for own uploads or for answers.
+    pub(super) fn finish_status_pass(&mut self, context: &mut Context) -> StorageResult {
+        let now = context.timers.get_now();
+        if let Some(deadline) = context.status_pass.get_answer_deadline() {
+            if now < deadline {
+                return Ok(());
+            }
+        } else if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
+            if self.outbox.is_busy() && context.status_pass.may_await_uploads(now) {
+                return Ok(());
+            }
+            // In a pair, a recipient needs nobody's word to prune.
+            if group.peers.len() > 1 {
+                self.begin_writes(&group, context)?;
+                self.poll_authors(&group, context)?;
+                context.status_pass.await_answers(&mut context.timers);
+                return Ok(());
+            }
+        }
+        self.reader.finish_status_pass(context);
+        Ok(())
+    }
+
+    /// Acknowledges the unpruned records, which a device that is never drained would not. An answer names a
+    /// head that this device lacks, so it applies only as far as its sender has this acknowledgment.
+    fn poll_authors(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let branches = self.history.iterate_branches();
+        let unpruned = branches.filter(|(_, branch)| branch.pruned_seq < branch.head.seq);
+        let holder_ids =
+            BTreeSet::from_iter(unpruned.map(|(id, _)| self.roster.get_holder_id(id.author)));
+        for peer_id in group.iterate_peer_ids() {
+            if holder_ids.contains(&self.roster.get_holder_id(peer_id)) {
+                let plan = self.exchange.plan_interim_poll(peer_id);
+                self.send_status(peer_id, plan, group, context)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,43 +1,0 @@
-# The client in browsers, Node and Windows
-
-**Problem.** Most laptops could not run a device. A proof had driven the sans-IO device from JavaScript, without the client's waits, encryption, credits or tabs.
-
-| Decision | Chosen | Rejected |
-|---|---|---|
-| Sharing the logic | `sorrel-client` itself compiles to WebAssembly. Only the clock, the socket and the files are replaced. | A second client in TypeScript; a generic runtime parameter on every type |
-| Storage | SQLite with one small file system for both hosts, so the tables, checksums and `secure_delete` are shared | IndexedDB, which is asynchronous; a copy-on-write Rust store, which keeps erased keys; the library's OPFS pool, which Node lacks |
-| The gateway's address | The relay URL with the web listener's ports | A second kind of URL |
-| Tabs | Web Locks, and a channel for each pair | A shared worker, which has no synchronous files |
-| Node's lock | A socket in the directory | A lock file with a timeout, which a paused process would lose |
-
-**Ed25519.** dalek accepts public keys whose encoding is not canonical. Members must agree on every signature, so both backends now get the same check first. Points of small and mixed order agreed.
-
-## Size and speed
-
-| Build | gzip | 20,000 blobs in Node, one run |
-|---|---|---|
-| `opt-level = "s"` | 1.43 MB | 6.9 s |
-| **`"z"`, with the cryptography at 3** | 1.31 MB; 1.36 MB with the later features | 6.4 s |
-
-Software AES-GCM is the largest cost, about a quarter. In headless Chromium 156 without a debugger, alternately at a load average of 65 to 110, the same blobs took 12.6, 14.5 and 12.2 s with
-each write passed on, and **8.3, 8.3 and 9.2 s** with adjacent writes merged: 9,000 calls instead of 148,000. The test prints more, since it runs beside others and its driver records every frame.
-
-## Wrong guesses
-
-- The first write buffer expected ascending offsets, and gained nothing: SQLite writes a page before its frame header.
-- It also assumed that a commit ends with its flush. Without power-safe overwrites, SQLite pads the commit after the flush, and reads the padding as the page's latest version. At a full quota the buffer
-  discarded it, and every later commit failed. The test of a full quota found that.
-- After a site's data was cleared, a page and its new worker no longer saw each other's locks, as far as the resulting hang showed. Now only workers hold them.
-- Closing a deleted file's handle blocked for good in Chromium, so a worker that has lost its storage only ends.
-
-## Windows
-
-In the proof, two tests of restore detection failed under Wine, one because the instance ID changed without a copy. The ID included creation times, and the tests pass without them. That points to Wine's creation times, which were not traced.
-But the code was wrong for Windows too: backup programs restore those times, and a new file takes over that of a deleted one. So Windows uses the file index and the change time. No real Windows has checked this.
-
-## The wheel
-
-`pip install` had taken 21 minutes, 20 of them CPU time, on seven saturated cores. The profile `wheel` drops link-time optimization and the single code generation unit. One run then took 5.3 minutes on 32 cores at a
-load average of about 160, with 20 minutes of CPU time. So the build is parallel now, and no cheaper by this measurement.
-
-**Wrong guess:** that the generator is built with the wheel's profile. maturin builds it with `dev`, where its 98 dependencies have `opt-level = 3`. That remains to be fixed.
