@@ -52,6 +52,12 @@ fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
 }
 
 #[test]
+fn shows_the_same_notes_on_every_member_and_in_the_archive() {
+    let summaries = run_seeds(0..100, Profile::Notes);
+    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 3000);
+}
+
+#[test]
 fn wakes_every_registered_member_after_random_faults() {
     let summaries = run_seeds(0..40, Profile::WakeUps);
     assert!(
