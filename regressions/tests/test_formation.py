@@ -2,12 +2,13 @@
 
 import os
 import shutil
+import signal
 import time
 
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group
-from harness.processes import require_condition
+from harness.processes import SETUP_TIMEOUT_S, SORREL, require_condition, wait_until
 
 REFUSAL = "most nodes have never served in this cluster"
 
@@ -101,3 +102,51 @@ def test_wait_forms_only_a_directory_that_was_just_created(root):
     redeploy_nodes(cluster, cluster.nodes, image_directory)
     start_founders(cluster, cluster.nodes)
     assert is_refused()
+
+
+def test_node_records_its_service_before_it_votes(root):
+    """Each start has no record, and the node is killed as soon as its metrics show a vote."""
+    cluster = Cluster(root, "abcabc", ["--shards", 8]).start_all()
+    # A member of the control group is asked for reports, and a report writes the record too.
+    name = cluster.list_control_nodes(None)[0]
+    marker_path = cluster.directory / name / "credentials/added-nodes.ctime"
+    cluster.stop_processes(name)
+
+    for _ in range(5):
+        marker_path.unlink()
+        cluster.start_processes(name)
+        has_voted = wait_until(
+            lambda: cluster.get_metric(name, "voting_shards"), SETUP_TIMEOUT_S, 0.005
+        )
+        cluster.stop_processes(name)
+
+        assert has_voted
+        assert marker_path.exists()
+
+
+def test_upgraded_nodes_of_two_histories_start_a_group(root, previous_release):
+    """No node votes before the group starts, because node-3 has the newer map and starts first."""
+    cluster = Cluster(root, "abc", ["--shards", 8], program=previous_release).start_all()
+    founders = list(cluster.nodes)
+    cluster.start_processes(*cluster.add_nodes("a"))
+    cluster.wait_until_healthy()
+    cluster.erase_nodes(*founders)
+    require_condition(lambda: cluster.get_metric("node-3", "map_version") >> 20, "no new group")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("node-3")
+    cluster.erase_nodes(*founders)
+    require_condition(
+        lambda: all(cluster.get_metric(name, "voting_shards") == 8 for name in founders),
+        "a founder does not vote",
+    )
+    cluster.stop_processes(*founders, *cluster.gateways, signal_number=signal.SIGTERM)
+
+    cluster.program = SORREL
+    cluster.start_processes("node-3")
+    for name in founders:
+        cluster.start_processes(name)
+        require_condition(
+            lambda name=name: cluster.get_metric(name, "map_version") >> 20, f"{name} has no map"
+        )
+
+    assert wait_until(lambda: cluster.get_status()["healthy"], SETUP_TIMEOUT_S)

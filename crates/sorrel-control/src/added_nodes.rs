@@ -11,7 +11,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ const MARKER_FILE_NAME: &str = "added-nodes.ctime";
 
 /// Bounds the delay of a report by a disk that hangs.
 const ORIGIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds the delay of a node's first vote by a state directory that hangs.
+const FIRST_VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Bounds the wait of an operator's command for a node that holds the lock while its fsync hangs.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,7 +105,27 @@ impl AddedNodes {
         })
     }
 
-    /// Returns the list's origin, after recording that the node serves if `status` shows that.
+    /// Records that the node has served under `map`. Blocks until that is durable, or has failed.
+    pub fn record_service(&self, map: &ClusterMap) {
+        let mut contents = self.contents.lock().expect("not poisoned");
+        if std::mem::replace(&mut contents.origin, ListOrigin::Cluster) == ListOrigin::Cluster {
+            return;
+        }
+        drop(contents);
+        let (directory, contents) = (self.directory.clone(), self.merge_map(map));
+        let (sender, receiver) = mpsc::channel();
+        let write = move || drop(sender.send(update_file(&directory, contents)));
+        let result = std::thread::Builder::new().spawn(write).and_then(|_| {
+            (receiver.recv_timeout(FIRST_VOTE_TIMEOUT))
+                .unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+        });
+        if let Err(error) = result {
+            log_write_error(&error);
+        }
+    }
+
+    /// Returns the list's origin, after recording that the node serves if `status` shows that. A node
+    /// without shards never votes, so only this records its service.
     ///
     /// A map alone does not count, because it may come from a node that has missed an addition.
     pub async fn update_origin(&self, status: &NodeStatus, map: &ClusterMap) -> ListOrigin {

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+use crate::added_nodes::AddedNodes;
 use sorrel_relay::map::{ClusterMap, MapChange, MapVersion, Topology};
 use sorrel_relay::{NodeStatus, RateOverrides};
 
@@ -29,6 +30,7 @@ pub enum CoreRequest {
 
 /// The driver's end. None of its methods waits for the control plane.
 pub struct CorePort {
+    pub(crate) added_nodes: Option<Arc<AddedNodes>>,
     requests: mpsc::Receiver<CoreRequest>,
     proposals: mpsc::Sender<MapChange>,
     map: watch::Sender<PublishedMap>,
@@ -71,6 +73,7 @@ pub fn connect_core(map: &Arc<ClusterMap>) -> (CoreHandle, CorePort) {
         map: map_receiver,
     };
     let port = CorePort {
+        added_nodes: None,
         requests,
         proposals,
         map: map_sender,
@@ -98,6 +101,13 @@ impl CorePort {
     /// Drops `change` if the queue is full.
     pub fn propose_change(&self, change: MapChange) {
         let _ = self.proposals.try_send(change);
+    }
+
+    /// Carries out [`Action::RecordService`](sorrel_relay::Action::RecordService). It blocks on the state
+    /// directory unless an earlier process has left the record.
+    pub fn record_service(&self, map: &ClusterMap) {
+        let added_nodes = self.added_nodes.as_ref();
+        (added_nodes.expect("the port is attached")).record_service(map);
     }
 
     /// Costs a pointer comparison if `map` is unchanged.

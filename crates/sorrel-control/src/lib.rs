@@ -234,6 +234,12 @@ impl ControlPlane {
         }))
     }
 
+    /// Returns `port` with access to this node's list of added nodes.
+    pub fn attach_port(&self, mut port: CorePort) -> CorePort {
+        port.added_nodes = Some(Arc::clone(&self.added_nodes));
+        port
+    }
+
     /// Runs the background tasks. It returns only if the node must stop.
     pub async fn run(self: Arc<Self>) -> ControlError {
         tokio::select! {

@@ -124,6 +124,7 @@ async fn serve_store(
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = sorrel_control::connect_core(node.get_map());
     let control = ControlPlane::open(config, &credentials.secrets, connector, core).await?;
+    let port = control.attach_port(port);
     directory_watch.check_path()?;
     let relay_keys = credentials.secrets.relay_keys.iter();
     let relay_keys = relay_keys.map(RelayKeySeed::derive_private_key);

@@ -134,6 +134,9 @@ pub enum Action {
     /// process, but neither a reboot nor a restore. Stop the node if that fails. The second value is for
     /// [`NodeOptions::noted_loss_number`].
     SaveRuntimeRecord(DiskHistory, u32),
+    /// Before any later action, record that the node has served under this map. It is emitted once, before
+    /// the process's first vote, or at the start if the disk has voted under a release without that record.
+    RecordService(Arc<ClusterMap>),
 }
 
 /// A request from a gateway, opened and authorized.

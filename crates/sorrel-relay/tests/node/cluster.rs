@@ -509,6 +509,7 @@ impl Cluster {
                         .push((peer, Input::PeerDisconnected(source_id)));
                 }
             }
+            Action::RecordService(_) => {}
             Action::SaveRuntimeRecord(history, loss_number) => self
                 .runtime_records
                 .extend([(index, (history, loss_number))]),

@@ -224,6 +224,7 @@ impl Process {
                 Action::Connect(peer_id, _) => self.links.dial_peer(world, Address::Node(peer_id)),
                 Action::Disconnect(peer_id) => self.links.close_link(world, Address::Node(peer_id)),
                 Action::Propose(change) => proposals.push(change),
+                Action::RecordService(_) => {}
                 Action::SaveRuntimeRecord(history, _) => {
                     let is_stale =
                         world.options.start_defect == Some(StartDefect::StaleRuntimeFile);

@@ -388,6 +388,15 @@ impl Context {
             && self.partners.is_caught_up(shard)
             && !self.is_suspended(shard)
             && self.map.get_shard(shard).is_source(self.get_node_id());
+        if self.is_source[usize::from(shard.0)] {
+            self.record_service();
+        }
+    }
+
+    pub fn record_service(&mut self) {
+        if !std::mem::replace(&mut self.is_service_recorded, true) {
+            (self.actions).push_back(Action::RecordService(self.map.clone()));
+        }
     }
 }
 
