@@ -1,4 +1,4 @@
-//! One version of one note.
+//! What devices exchange: one version of one note.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use sorrel_client::DeviceId;
 pub const MAX_NOTE_BYTES: usize = 8 << 20;
 const MAX_PATH_BYTES: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
-pub const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 1;
 /// Starts a nonce, which no hash does.
 const NONCE_PREFIX: [u8; 16] = [0; 16];
 
@@ -36,9 +36,32 @@ pub fn is_nonce(id: &ChangeId) -> bool {
     id.starts_with(&NONCE_PREFIX)
 }
 
+/// A change, and the earlier versions of its note that its sender knows to be replaced. With those,
+/// a device that lacks the changes in between sees no conflict.
+pub struct Blob {
+    pub change: Change,
+    /// They follow the change, and are not part of its ID.
+    pub replaced_ids: Vec<ChangeId>,
+}
+
+impl Blob {
+    pub fn encode(change: &Change, replaced_ids: &[ChangeId]) -> Result<Vec<u8>> {
+        Ok([change.encode()?, replaced_ids.concat()].concat())
+    }
+
+    pub fn decode(data: &[u8]) -> Result<Self> {
+        let (change, trailer) = Change::decode_prefix(data)?;
+        let replaced_ids = trailer.as_chunks().0.to_vec();
+        Ok(Self {
+            change,
+            replaced_ids,
+        })
+    }
+}
+
 /// A version of a note. Versions that no other version names as a parent are the note's heads, and
 /// several heads are a conflict. The heads do not depend on the order of arrival.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Change {
     pub path: NotePath,
     /// The heads that the author's file reflected before this change, and possibly a
@@ -63,20 +86,18 @@ impl Change {
     }
 
     /// Returns the change at the start of `data`, and the remaining bytes.
-    pub fn decode_prefix(data: &[u8]) -> Result<(Self, &[u8])> {
+    fn decode_prefix(data: &[u8]) -> Result<(Self, &[u8])> {
         let Some((&FORMAT_VERSION, body)) = data.split_first() else {
             anyhow::bail!("the blob is not a change with format version={FORMAT_VERSION}");
         };
-        postcard::take_from_bytes(body).context("malformed change or path")
-    }
-
-    pub fn check_size(&self) -> Result<()> {
-        let note_bytes = self.content.as_ref().map_or(0, Vec::len);
+        let (change, trailer) =
+            postcard::take_from_bytes::<Self>(body).context("malformed change or path")?;
+        let note_bytes = change.content.as_ref().map_or(0, Vec::len);
         ensure!(
             note_bytes <= MAX_NOTE_BYTES,
             "note_bytes={note_bytes} exceeds {MAX_NOTE_BYTES}"
         );
-        Ok(())
+        Ok((change, trailer))
     }
 }
 

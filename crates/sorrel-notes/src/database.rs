@@ -1,19 +1,13 @@
-//! The app's own durable state.
-
-mod compaction;
+//! The app's own durable state. Each method is one transaction.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use rusqlite::{Connection, OptionalExtension, ToSql, params};
-use sorrel_client::{Cursor, DeviceId, RecordId};
+use rusqlite::{Connection, OptionalExtension, params};
+use sorrel_client::{Cursor, DeviceId};
 
-pub use self::compaction::ObsoleteBlob;
-use crate::blob::Blob;
-use crate::change::{Change, ChangeId, ContentHash, NotePath, hash_content, is_nonce};
+use crate::change::{Blob, Change, ChangeId, ContentHash, NotePath, hash_content, is_nonce};
 
-/// A new change names the last so many replaced versions of its note, and those that no earlier own change has named.
-const RECENT_REPLACED_COUNT: u32 = 8;
 /// Most replaced versions that a new change names: 32 KiB.
 const MAX_REPLACED_COUNT: u32 = 1024;
 /// The same for a head that is sent to a group that may have none of its history: 4 MiB.
@@ -58,20 +52,6 @@ const SCHEMA_V4: &str = "
     CREATE TABLE IF NOT EXISTS restored_files (
         path TEXT PRIMARY KEY, content_hash BLOB, nonce BLOB NOT NULL
     ) STRICT;
-    -- An own change has named this version as replaced; a summary in the group has it.
-    ALTER TABLE changes ADD COLUMN is_named INTEGER NOT NULL DEFAULT 0;
-    ALTER TABLE changes ADD COLUMN is_summarized INTEGER NOT NULL DEFAULT 0;
-    ALTER TABLE versions ADD COLUMN is_summarized INTEGER NOT NULL DEFAULT 0;
-    CREATE INDEX heads ON changes (path, id) WHERE encoded NOT NULL;
-    -- The blobs with changes that the device has, until they are deleted.
-    CREATE TABLE blobs (
-        id TEXT PRIMARY KEY, path TEXT NOT NULL, change_id BLOB NOT NULL,
-        blob_bytes INTEGER NOT NULL, is_own INTEGER NOT NULL
-    ) STRICT, WITHOUT ROWID;
-    CREATE INDEX blobs_by_change ON blobs (path, change_id);
-    -- Has a row until `blobs` covers what an earlier release has read.
-    CREATE TABLE unlisted_blobs (id INTEGER PRIMARY KEY) STRICT;
-    INSERT INTO unlisted_blobs VALUES (0);
 ";
 
 /// What a file held when it was last read or written.
@@ -134,18 +114,9 @@ impl Database {
         // On macOS, only `fullfsync` flushes the drive's cache.
         connection.execute_batch(&format!(
             "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
-             PRAGMA secure_delete = ON;
              BEGIN; {migrations} PRAGMA user_version = {latest_version}; COMMIT;"
         ))?;
         Ok(Self(connection))
-    }
-
-    /// Commits the calls of `operation` together. They must not start a transaction themselves.
-    pub fn run_transaction<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
-        let transaction = self.0.unchecked_transaction()?;
-        let result = operation()?;
-        transaction.commit()?;
-        Ok(result)
     }
 
     pub fn list_paths(&self) -> Result<Vec<NotePath>> {
@@ -226,31 +197,29 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
-    /// Applies the blob `id`, which has `blob_bytes`. Runs inside the caller's transaction.
-    pub fn insert_received_blob(
+    /// Saves `cursor` in the same transaction, if the changes are from the inbox.
+    pub fn insert_received_changes(
         &self,
-        blob: &Blob,
-        (id, blob_bytes): (RecordId, usize),
-        is_own: bool,
+        blobs: impl Iterator<Item = Blob>,
+        cursor: Option<Cursor>,
     ) -> Result<()> {
-        match blob {
-            Blob::Change {
-                change,
-                replaced_ids,
-            } => {
-                let change_id = self.insert_change(change, false)?;
-                self.mark_replaced(&change.path, replaced_ids)?;
-                if !is_own {
-                    // A peer has sent the same change to the group.
-                    self.0
-                        .execute("DELETE FROM unsent WHERE id = ?", [change_id])?;
-                }
-                self.insert_blob(id, (&change.path, change_id), blob_bytes, is_own)
-            }
-            Blob::Summary(summaries) => {
-                (summaries.iter()).try_for_each(|summary| self.insert_summary(summary))
+        let transaction = self.0.unchecked_transaction()?;
+        for Blob {
+            change,
+            replaced_ids,
+        } in blobs
+        {
+            let id = self.insert_change(&change, false)?;
+            self.mark_replaced(&change.path, &replaced_ids)?;
+            if cursor.is_some() {
+                // A peer has sent the same change to the group.
+                self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
             }
         }
+        if let Some(cursor) = cursor {
+            self.save_cursor(cursor)?;
+        }
+        Ok(transaction.commit()?)
     }
 
     pub fn load_device_id(&self) -> Result<Option<DeviceId>> {
@@ -329,21 +298,14 @@ impl Database {
     /// its group may be new. Reading the inbox then removes those that the group has.
     pub fn bind_to_device(&self, device_id: DeviceId, cursor: Cursor) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
-        let query = "SELECT encoded FROM changes WHERE encoded NOT NULL ORDER BY rowid";
+        let query = "SELECT encoded FROM changes WHERE encoded NOT NULL";
         let mut statement = self.0.prepare(query)?;
         let mut heads = statement.query([])?;
         while let Some(row) = heads.next()? {
             let change = Change::decode(row.get_ref(0)?.as_blob()?)?;
-            self.queue_change(
-                &change,
-                MAX_RESENT_REPLACED_COUNT,
-                MAX_RESENT_REPLACED_COUNT,
-            )?;
+            self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
         }
-        self.0.execute_batch(
-            "DELETE FROM own_blobs; DELETE FROM blobs; DELETE FROM unlisted_blobs;
-             UPDATE changes SET is_summarized = 0; UPDATE versions SET is_summarized = 0;",
-        )?;
+        self.0.execute("DELETE FROM own_blobs", [])?;
         self.save_cursor(cursor)?;
         (self.0).execute("REPLACE INTO device VALUES (0, ?)", [device_id.to_string()])?;
         Ok(transaction.commit()?)
@@ -382,7 +344,9 @@ impl Database {
 
     /// Returns them oldest first, so that a parent is sent before its child.
     pub fn list_unsent_ids(&self) -> Result<Vec<ChangeId>> {
-        self.query_hashes("SELECT id FROM unsent ORDER BY rowid", &[])
+        let mut statement = self.0.prepare("SELECT id FROM unsent ORDER BY rowid")?;
+        let ids = statement.query_map([], |row| row.get(0))?;
+        Ok(ids.collect::<Result<_, _>>()?)
     }
 
     pub fn load_unsent_change(&self, id: ChangeId) -> Result<Vec<u8>> {
@@ -401,23 +365,17 @@ impl Database {
         paths.map(|path| path?.try_into()).collect()
     }
 
-    fn query_hashes(&self, query: &str, values: &[&dyn ToSql]) -> Result<Vec<[u8; 32]>> {
-        let mut statement = self.0.prepare_cached(query)?;
-        let hashes = statement.query_map(values, |row| row.get(0))?;
-        Ok(hashes.collect::<Result<_, _>>()?)
-    }
-
     /// Runs inside the caller's transaction.
     fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
         let (path, encoded) = (change.path.as_str(), change.encode()?);
         let id = change.compute_id()?;
-        let insert = "INSERT OR IGNORE INTO changes (path, id, encoded) VALUES (?, ?, ?)";
+        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?)";
         let is_new = self.0.execute(insert, params![path, id, encoded])? > 0;
         if is_new && is_local {
-            self.queue_change(change, RECENT_REPLACED_COUNT, MAX_REPLACED_COUNT)?;
+            self.queue_change(change, MAX_REPLACED_COUNT)?;
         }
         if let Some(content_hash) = hash_content(change.content.as_deref()) {
-            let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?, 0)";
+            let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?)";
             self.0.execute(insert, params![path, content_hash])?;
         }
         self.mark_replaced(&change.path, &change.parents)?;
@@ -427,7 +385,7 @@ impl Database {
     /// A version that has not arrived gets a row too, so that it never becomes a head.
     fn mark_replaced(&self, path: &NotePath, ids: &[ChangeId]) -> Result<()> {
         let mut statement = self.0.prepare_cached(
-            "INSERT INTO changes (path, id) VALUES (?, ?)
+            "INSERT INTO changes VALUES (?, ?, NULL)
              ON CONFLICT DO UPDATE SET encoded = NULL WHERE encoded NOT NULL",
         )?;
         for id in ids.iter().filter(|id| !is_nonce(id)) {
@@ -436,35 +394,23 @@ impl Database {
         Ok(())
     }
 
-    /// Queues the head `change` with the last `recent_count` replaced versions of its note, and with those of the
-    /// last `max_count` that no own change has named. A recipient has the earlier own changes, or a summary.
-    fn queue_change(&self, change: &Change, recent_count: u32, max_count: u32) -> Result<()> {
-        let path = change.path.as_str();
-        let replaced_ids = self.query_hashes(
-            "SELECT id FROM (
-                 SELECT id, is_named, row_number() OVER (ORDER BY rowid DESC) AS age
-                 FROM changes WHERE path = ? AND encoded IS NULL
-             ) WHERE age <= ? OR age <= ? AND NOT is_named ORDER BY age DESC",
-            params![path, recent_count, max_count],
+    /// Queues the head `change` with the last `replaced_count` replaced versions of its note.
+    fn queue_change(&self, change: &Change, replaced_count: u32) -> Result<()> {
+        let mut statement = self.0.prepare_cached(
+            "SELECT id FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
         )?;
-        let update =
-            "UPDATE changes SET is_named = 1 WHERE path = ? AND encoded IS NULL AND NOT is_named";
-        self.0.execute(update, [path])?;
-        let (id, change) = (change.compute_id()?, change.clone());
-        let values = params![
-            id,
-            Blob::Change {
-                change,
-                replaced_ids
-            }
-            .encode()?
-        ];
+        let rows = statement.query_map(params![change.path.as_str(), replaced_count], |row| {
+            row.get(0)
+        })?;
+        let mut replaced_ids: Vec<ChangeId> = rows.collect::<Result<_, _>>()?;
+        replaced_ids.reverse();
+        let values = params![change.compute_id()?, Blob::encode(change, &replaced_ids)?];
         self.0
             .execute("REPLACE INTO unsent VALUES (?, ?)", values)?;
         Ok(())
     }
 
-    pub fn save_cursor(&self, cursor: Cursor) -> Result<()> {
+    fn save_cursor(&self, cursor: Cursor) -> Result<()> {
         (self.0).execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
         Ok(())
     }

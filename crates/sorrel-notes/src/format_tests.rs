@@ -1,11 +1,10 @@
 //! The stored fixtures of the app's blobs and of its database.
 
-use sorrel_client::{Cursor, DeviceId, RecordId};
+use sorrel_client::{Cursor, DeviceId};
 use sorrel_fixtures::{Fixtures, assert_refusal};
 use tempfile::TempDir;
 
-use crate::blob::{Blob, NoteSummary};
-use crate::change::{Change, ChangeId, hash_content};
+use crate::change::{Blob, Change, ChangeId, hash_content};
 use crate::database::Database;
 
 const FILE_NAME: &str = "state.sqlite";
@@ -32,10 +31,6 @@ fn list_changes() -> [Change; 3] {
     ]
 }
 
-fn build_record_id(digit: &str) -> RecordId {
-    digit.repeat(112).parse().unwrap()
-}
-
 fn compute_id(change: &Change) -> ChangeId {
     blake3::hash(&change.encode().unwrap()).into()
 }
@@ -48,15 +43,11 @@ fn copy_stored_directory(version: u32) -> TempDir {
             .unwrap();
         let [received @ .., local] = list_changes();
         let cursor: Cursor = CURSOR.parse().unwrap();
-        for (change, digit) in received.into_iter().zip(["1", "2"]) {
-            let replaced_ids = Vec::new();
-            let blob = Blob::Change {
-                change,
-                replaced_ids,
-            };
-            (database.insert_received_blob(&blob, (build_record_id(digit), 10), false)).unwrap();
-        }
-        database.save_cursor(cursor).unwrap();
+        let blobs = received.map(|change| Blob {
+            change,
+            replaced_ids: Vec::new(),
+        });
+        (database.insert_received_changes(blobs.into_iter(), Some(cursor))).unwrap();
         database
             .insert_local_change(&local, Some(MODIFIED_NS))
             .unwrap();
@@ -82,56 +73,19 @@ fn decodes_version_1_blob_and_refuses_unknown_version() {
     assert!(error.to_string().contains("format version"), "{error}");
 }
 
-fn decode_change(data: &[u8]) -> (Change, Vec<ChangeId>) {
-    match Blob::decode(data).unwrap() {
-        Blob::Change {
-            change,
-            replaced_ids,
-        } => (change, replaced_ids),
-        Blob::Summary(_) => panic!("expected a change, found a summary"),
-    }
-}
-
+/// Release 0.2.0 decodes the change with `from_bytes`, which ignores the replaced versions.
 #[test]
-fn decodes_change_with_replaced_ids_of_both_versions() {
+fn decodes_replaced_ids_after_version_1_change() {
     let change = build_change("a/b.md", &[[2; 32]], Some("text"));
-    let expected_ids = vec![[3; 32], [4; 32]];
-    let blob = Blob::Change {
-        change: change.clone(),
-        replaced_ids: expected_ids.clone(),
-    };
-    for fixtures in [
-        Fixtures::for_superseded_version("notes-replaced-ids", 1),
-        Fixtures::new("notes-replaced-ids", 2),
-    ] {
-        let bytes = fixtures.read_file("blob.bin", || blob.encode().unwrap());
+    let create = || Blob::encode(&change, &[[3; 32], [4; 32]]).unwrap();
+    let bytes = Fixtures::new("notes-replaced-ids", 1).read_file("blob.bin", create);
 
-        let (decoded, replaced_ids) = decode_change(&bytes);
+    let blob = Blob::decode(&bytes).unwrap();
+    assert_eq!(blob.replaced_ids, [[3; 32], [4; 32]]);
+    let (_, plain_change): (u8, Change) = postcard::from_bytes(&bytes).unwrap();
+    for decoded in [blob.change, plain_change] {
         assert_eq!(compute_id(&decoded), compute_id(&change));
-        assert_eq!(replaced_ids, expected_ids);
     }
-}
-
-#[test]
-fn decodes_version_2_summary_and_refuses_unknown_version() {
-    let summary = NoteSummary {
-        path: "a/b.md".to_owned().try_into().unwrap(),
-        replaced_ids: vec![[3; 32]],
-        content_hashes: vec![[4; 32]],
-    };
-    let create = || Blob::Summary(vec![summary]).encode().unwrap();
-    let mut bytes = Fixtures::new("notes-replaced-ids", 2).read_file("summary.bin", create);
-
-    let Blob::Summary(summaries) = Blob::decode(&bytes).unwrap() else {
-        panic!("expected a summary, found a change");
-    };
-    assert_eq!(summaries[0].path.as_str(), "a/b.md");
-    assert_eq!(summaries[0].replaced_ids, [[3; 32]]);
-    assert_eq!(summaries[0].content_hashes, [[4; 32]]);
-
-    bytes[0] = 99;
-    let error = Blob::decode(&bytes).err().unwrap();
-    assert!(error.to_string().contains("format version"), "{error}");
 }
 
 #[test]
@@ -151,10 +105,6 @@ fn opens_version_2_to_4_databases() {
 
         assert_version_2_contents(&database);
         assert_eq!(database.has_pruning_loss().unwrap(), version >= 3);
-        assert_eq!(database.has_unlisted_blobs().unwrap(), version < 4);
-        let obsolete_blobs = database.list_obsolete_blobs().unwrap();
-        let expected_id = (version == 4).then(|| build_record_id("1"));
-        assert!(obsolete_blobs.iter().map(|blob| blob.id).eq(expected_id));
     }
 }
 
@@ -185,8 +135,10 @@ fn assert_version_1_contents(database: &Database) {
     assert_eq!(state.content_hash, hash_content(Some(b"local")));
     assert_eq!(state.head_ids, [local_id]);
     assert_eq!(database.list_unsent_ids().unwrap(), [local_id]);
-    let (unsent, replaced_ids) = decode_change(&database.load_unsent_change(local_id).unwrap());
-    assert_eq!((compute_id(&unsent), replaced_ids), (local_id, Vec::new()));
+    assert_eq!(
+        database.load_unsent_change(local_id).unwrap(),
+        local.encode().unwrap()
+    );
     assert_eq!(database.load_cursor().unwrap().unwrap().to_string(), CURSOR);
     assert_eq!(database.load_own_blob_count(DEVICE_ID).unwrap(), 4);
 }

@@ -183,11 +183,7 @@ impl Notebook {
         for file in listing.iter_notes() {
             match NotePath::try_from(file.as_path()) {
                 Ok(path) => drop(paths.insert(path)),
-                Err(_) if self.ignores_unsupported_names => {}
-                Err(error) => {
-                    let hint = "rename it, or pass --ignore-unsupported-names";
-                    self.skip_file(file, &anyhow!("{error}; {hint}"));
-                }
+                Err(error) => self.skip_file(file, &error),
             }
         }
         for (directory, error) in listing.iter_failures() {

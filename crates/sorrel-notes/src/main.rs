@@ -2,12 +2,9 @@
 
 #![deny(clippy::print_stderr)]
 
-mod blob;
 mod change;
-mod compaction;
 mod database;
 mod directory;
-mod exchange;
 #[cfg(test)]
 mod format_tests;
 mod listing;
@@ -17,26 +14,29 @@ mod notebook;
 mod own_ids;
 mod trash;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use sorrel_client::{
-    ArchiveKey, Client, ClientOptions, DeviceError, DeviceId, SyncOutcome, SyncPhase,
+    BlobId, Client, ClientOptions, Cursor, DeviceError, DeviceId, InboxContent, SyncOutcome,
+    SyncPhase,
 };
 use sorrel_net::duration::parse_duration;
 
-use crate::change::generate_nonce;
-use crate::compaction::{delete_obsolete_blobs, prune_device};
+use crate::change::{Blob, generate_nonce};
+use crate::database::Database;
 use crate::directory::STATE_DIRECTORY;
-use crate::exchange::{list_old_blobs, receive_changes, recover_own_changes, send_changes};
 use crate::local_changes::MissingNotePolicy;
 use crate::notebook::Notebook;
 use crate::own_ids::{count_known_own_blobs, is_own_id};
+
+const PAGE_BLOB_COUNT: usize = 500;
 
 /// A sync that takes longer says what it waits for.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ struct Arguments {
     #[arg(long, value_name = "DIR")]
     notes: PathBuf,
 
-    /// Time limit of each exchange with the relay
+    /// Time limit of each of the two exchanges with the relay
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     timeout: Duration,
 
@@ -72,18 +72,6 @@ struct Arguments {
     /// Stop failing for pruned or deferred changes that this directory may lack
     #[arg(long)]
     accept_loss: bool,
-
-    /// Skip the files whose names cannot be synced, without a message or a failure
-    #[arg(long)]
-    ignore_unsupported_names: bool,
-
-    /// Export each run's changes to this directory, for `sorrel device create --from-archive`
-    #[arg(long, value_name = "DIR", requires = "archive_key")]
-    archive: Option<PathBuf>,
-
-    /// A file with the output of `sorrel device derive-archive-key`
-    #[arg(long, value_name = "FILE", requires = "archive", value_parser = read_archive_key)]
-    archive_key: Option<ArchiveKey>,
 }
 
 impl Arguments {
@@ -116,12 +104,12 @@ async fn run_with_client(arguments: &Arguments) -> Result<()> {
 
 async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     // Otherwise the device's keys would be sent as a note, and a peer could overwrite them.
-    require_outside_notes("--device", &arguments.device, arguments)?;
-    if let Some(directory) = &arguments.archive {
-        require_outside_notes("--archive", directory, arguments)?;
-    }
+    let device_directory = arguments.device.canonicalize()?;
+    ensure!(
+        !(arguments.notes.canonicalize()).is_ok_and(|notes| device_directory.starts_with(notes)),
+        "--device must not be inside --notes"
+    );
     let mut notebook = Notebook::open(&arguments.notes)?;
-    notebook.ignores_unsupported_names = arguments.ignore_unsupported_names;
     let mut own_stored_id = None;
     match notebook.database.load_device_id()? {
         Some(stored_id) if is_own_id(client, stored_id).await? => own_stored_id = Some(stored_id),
@@ -149,11 +137,8 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         notebook.store_restored_files(&new_files)?;
     }
     let known_own_count = count_known_own_blobs(client, &notebook.database).await?;
-    let report = receive_changes(client, &notebook.database).await?;
+    let loss_count = receive_changes(client, &notebook.database).await?;
     recover_own_changes(client, &notebook.database, known_own_count).await?;
-    if notebook.database.has_unlisted_blobs()? {
-        list_old_blobs(client, &notebook.database).await?;
-    }
     if arguments.accept_loss {
         notebook.database.clear_pruning_loss()?;
     }
@@ -176,26 +161,9 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         notebook.database.clear_restored_files()?;
     }
     notebook.update_files(matches!(outcome, SyncOutcome::Synced))?;
-    let mut result = Ok(());
     if may_send {
-        result = send_changes(client, &notebook.database, arguments.timeout).await;
+        send_changes(client, &notebook.database, arguments.timeout).await?;
     }
-    if result.is_ok() && matches!(outcome, SyncOutcome::Synced) {
-        result = delete_obsolete_blobs(client, &notebook.database, arguments.timeout).await;
-    }
-    // Also after a refusal, when this device may have the only copy.
-    if let Some((directory, key)) = arguments
-        .archive
-        .as_ref()
-        .zip(arguments.archive_key.as_ref())
-    {
-        (client.export_to_directory(key, directory, false).await)
-            .with_context(|| format!("cannot export to archive={directory:?}"))?;
-    }
-    if report.has_deletion {
-        prune_device(client).await?;
-    }
-    result?;
 
     if deferred_count > 0 {
         print_diagnostic(format_args!(
@@ -210,7 +178,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
          without them, pass --accept-loss"
     );
     ensure!(
-        !report.has_loss,
+        loss_count == 0,
         "some changes may be lost; everything else is synced"
     );
     let skipped_count = notebook.count_skipped_files();
@@ -219,22 +187,6 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         "skipped_count={skipped_count} files are not synced"
     );
     Ok(())
-}
-
-/// `directory` need not exist yet.
-fn require_outside_notes(option: &str, directory: &Path, arguments: &Arguments) -> Result<()> {
-    let directory = std::path::absolute(directory)?;
-    let existing = directory
-        .ancestors()
-        .find_map(|path| path.canonicalize().ok());
-    let is_inside = (existing.zip(arguments.notes.canonicalize().ok()))
-        .is_some_and(|(existing, notes)| existing.starts_with(notes));
-    ensure!(!is_inside, "{option} must not be inside --notes");
-    Ok(())
-}
-
-fn read_archive_key(path: &str) -> Result<ArchiveKey> {
-    Ok(std::fs::read_to_string(path)?.parse()?)
 }
 
 async fn sync_device(client: &Client, time_limit: Duration) -> Result<SyncOutcome> {
@@ -275,6 +227,140 @@ fn check_outcome(outcome: SyncOutcome) -> Result<()> {
             None => bail!("the sync exceeded --timeout; the next run continues it"),
         },
     }
+}
+
+/// Each page is committed together with its cursor, so a crash neither skips nor repeats a change.
+/// Returns the number of loss reports.
+async fn receive_changes(client: &Client, database: &Database) -> Result<usize> {
+    let mut cursor = find_start_cursor(client, database).await?;
+    let mut loss_count = 0;
+    loop {
+        let page = client.read_inbox(Some(cursor), PAGE_BLOB_COUNT).await?;
+        let Some(last) = page.last() else {
+            return Ok(loss_count);
+        };
+        cursor = last.cursor;
+        let mut changes = Vec::new();
+        for entry in &page {
+            match &entry.content {
+                // Changes apply in any order, and a known one has no effect.
+                InboxContent::Blob {
+                    sender, seq, data, ..
+                }
+                | InboxContent::Backfill {
+                    sender, seq, data, ..
+                }
+                | InboxContent::Duplicate {
+                    sender, seq, data, ..
+                } => {
+                    changes.extend(decode_change(*sender, *seq, data));
+                    continue;
+                }
+                // Each of its changes follows as `Backfill` or `Lost`.
+                InboxContent::Deferred { .. } => continue,
+                // A change is deleted only with its replacement.
+                InboxContent::Erased { .. } | InboxContent::Deletion { .. } => continue,
+                InboxContent::Lost {
+                    sender,
+                    first_seq,
+                    last_seq,
+                } => print_diagnostic(format_args!(
+                    "lost: no member has the changes {first_seq} to {last_seq} of sender={sender}"
+                )),
+                InboxContent::LostHistory { .. } => {
+                    print_diagnostic("lost: an unknown number of changes, possibly none");
+                }
+            }
+            loss_count += 1;
+        }
+        database.insert_received_changes(changes.into_iter(), Some(cursor))?;
+    }
+}
+
+/// Returns the cursor after which the inbox is to be read, and records a loss by pruning.
+async fn find_start_cursor(client: &Client, database: &Database) -> Result<Cursor> {
+    let cursor = database.load_cursor()?.unwrap_or_default();
+    let is_valid = match client.read_inbox(Some(cursor), 0).await {
+        Err(error) if matches!(error.get_device_error(), Some(DeviceError::UnknownCursor)) => false,
+        result => result.map(|_| true)?,
+    };
+    // It differs in a new group, and after a restore.
+    let device_id = client.get_device_id();
+    if is_valid && database.is_bound_to_device(device_id)? {
+        return Ok(cursor);
+    }
+    // Known changes are ignored, so start again.
+    let pruned_cursor = client.get_status().await?.pruned_cursor;
+    if !is_valid && pruned_cursor.is_some() {
+        database.record_pruning_loss()?;
+    }
+    let cursor = pruned_cursor.unwrap_or_default();
+    database.bind_to_device(device_id, cursor)?;
+    Ok(cursor)
+}
+
+/// Reads this device's own blobs if it has some that `database` did not count. Then the notes
+/// directory is new or a backup, which has the first `known_count`. Records a loss by pruning.
+async fn recover_own_changes(client: &Client, database: &Database, known_count: u64) -> Result<()> {
+    let device_id = client.get_device_id();
+    let own_blob_count = client.get_status().await?.own_blob_count;
+    if own_blob_count == database.load_own_blob_count(device_id)? {
+        return Ok(());
+    }
+    let (mut after, mut pruned_count) = (None, own_blob_count);
+    loop {
+        let page = client.read_own_blobs(after, PAGE_BLOB_COUNT).await?;
+        let Some(last) = page.last() else {
+            if pruned_count > known_count {
+                database.record_pruning_loss()?;
+            }
+            return database.save_own_blob_count(device_id, own_blob_count);
+        };
+        pruned_count = pruned_count.saturating_sub(page.len() as u64);
+        after = Some(BlobId {
+            sender: last.sender,
+            seq: last.seq,
+        });
+        let changes =
+            (page.iter()).filter_map(|blob| decode_change(blob.sender, blob.seq, &blob.data));
+        database.insert_received_changes(changes, None)?;
+    }
+}
+
+/// A change stays queued here until it is sent, so it survives the loss of the device's directory.
+/// Its ID is its idempotency key, so sending it again duplicates nothing.
+async fn send_changes(client: &Client, database: &Database, time_limit: Duration) -> Result<()> {
+    let device_id = client.get_device_id();
+    let mut own_blob_count = database.load_own_blob_count(device_id)?;
+    // A restored device has blobs under several IDs, each of which counts from 1.
+    let mut last_seqs = BTreeMap::new();
+    for id in database.list_unsent_ids()? {
+        let key = blake3::Hash::from_bytes(id).to_hex();
+        let receipt = (client.send(Some(&key), database.load_unsent_change(id)?)).await?;
+        own_blob_count += u64::from(!receipt.is_repeat);
+        let last_seq = last_seqs.entry(receipt.sender).or_insert(0);
+        *last_seq = receipt.seq.max(*last_seq);
+    }
+    if last_seqs.is_empty() {
+        return Ok(());
+    }
+    database.save_own_blob_count(device_id, own_blob_count)?;
+    let client = client.with_time_limit(time_limit);
+    client.flush().await?;
+    for (sender, seq) in last_seqs {
+        client.wait_until_sent(BlobId { sender, seq }).await?;
+    }
+    database.clear_unsent_changes()
+}
+
+fn decode_change(sender: DeviceId, seq: u64, data: &[u8]) -> Option<Blob> {
+    Blob::decode(data)
+        .inspect_err(|error| {
+            print_diagnostic(format_args!(
+                "ignored seq={seq} of sender={sender}: {error:#}"
+            ))
+        })
+        .ok()
 }
 
 /// Unlike `eprintln!`, it does not panic if standard error is closed.

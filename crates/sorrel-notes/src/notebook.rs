@@ -17,7 +17,6 @@ pub struct Notebook {
     pub nonce: ChangeId,
     /// Subdirectories that could not be listed in this run. The state of their files is unknown.
     pub unlisted_directories: Vec<PathBuf>,
-    pub ignores_unsupported_names: bool,
     /// Files and subdirectories that failed in this run. They stop no other file, and the next run retries them.
     skipped_files: BTreeSet<PathBuf>,
 }
@@ -32,7 +31,6 @@ impl Notebook {
             database,
             directory,
             unlisted_directories: Vec::new(),
-            ignores_unsupported_names: false,
             skipped_files: BTreeSet::new(),
         })
     }

@@ -1,9 +1,7 @@
 //! States of the file system that must destroy no version.
 
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
 use crate::group::{Device, Group};
@@ -164,25 +162,6 @@ pub fn sends_deletion_for_move_to_trash_directory(group: &Group) {
     fs::remove_file(phone.notes.join("empty.md")).unwrap();
 
     group.assert_converges_to(&[]);
-}
-
-pub fn fails_for_unsupported_names_unless_they_are_ignored(group: &Group) {
-    let [phone, laptop, _] = &group.devices;
-    phone.write_note("todo.md", "text");
-    for name in [&b"two\nlines"[..], b"caf\xe9"] {
-        fs::write(phone.notes.join(OsStr::from_bytes(name)), "other").unwrap();
-    }
-
-    let errors = phone.sync_with_failure();
-    assert_eq!(
-        errors.matches("--ignore-unsupported-names").count(),
-        2,
-        "{errors}"
-    );
-    phone.sync_with_arguments(&["--ignore-unsupported-names"]);
-
-    laptop.sync_notes();
-    assert_eq!(Vec::from_iter(laptop.read_notes().into_keys()), ["todo.md"]);
 }
 
 pub fn syncs_unusual_names(group: &Group) {

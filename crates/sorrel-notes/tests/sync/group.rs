@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 
 use bytesize::ByteSize;
 use sorrel::cluster::{ClusterOptions, LocalCluster};
-use sorrel_client::{Client, ClientOptions, DeviceConfig, RelayUrl};
+use sorrel_client::{Client, ClientOptions, DeviceConfig};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -78,40 +78,16 @@ impl Group {
     pub fn prune_devices(&self, devices: &[&Device]) {
         self.converge();
         self.converge();
-        for device in devices {
-            self.run_with_client(device, async |client| {
+        self.runtime.block_on(async {
+            for device in devices {
+                let opening = Client::open(&device.device, ClientOptions::default());
+                let client = opening.await.unwrap();
                 let last_entry = client.read_inbox(None, 100).await.unwrap().pop();
                 let pruning = client.prune(last_entry.map(|entry| entry.cursor));
                 assert!(pruning.await.unwrap() > 0);
-            });
-        }
-    }
-
-    /// Sends the versions of a new note as release 0.3.0 did, in blobs that a device may prune.
-    pub fn send_unretained_versions(&self, device: &Device, path: &str, versions: &[&str]) {
-        self.run_with_client(device, async |client| {
-            let mut parents = Vec::new();
-            for content in versions {
-                let change = encode_change(path, &parents, content);
-                parents = vec![blake3::hash(&change).into()];
-                client.send(None, change).await.unwrap();
+                client.close().await;
             }
-            client.flush().await.unwrap();
         });
-    }
-
-    pub fn run_with_client<T>(&self, device: &Device, run: impl AsyncFnOnce(&Client) -> T) -> T {
-        self.runtime.block_on(async {
-            let opening = Client::open(&device.device, ClientOptions::default());
-            let client = opening.await.unwrap();
-            let result = run(&client).await;
-            client.close().await;
-            result
-        })
-    }
-
-    pub fn get_url(&self) -> &RelayUrl {
-        self.cluster.get_url()
     }
 
     pub fn assert_converges_to(&self, expected: &[(&str, &str)]) {
@@ -176,13 +152,6 @@ impl Device {
         fs::write(path, content).unwrap();
     }
 
-    /// Returns whether `text` is in the device's directory or in the app's database.
-    pub fn has_stored_text(&self, text: &str) -> bool {
-        let mut files = Vec::from_iter(sorrel_fixtures::read_files(&self.device).into_values());
-        files.push(fs::read(self.notes.join(".sorrel-notes/state.sqlite")).unwrap());
-        (files.iter()).any(|file| String::from_utf8_lossy(file).contains(text))
-    }
-
     /// Returns the versions of `path` in the trash.
     pub fn read_trash(&self, path: &str) -> BTreeSet<String> {
         let files = sorrel_fixtures::read_files(&self.notes.join(".sorrel-notes/trash"));
@@ -206,9 +175,4 @@ impl Device {
             })
             .collect()
     }
-}
-
-/// Returns a blob of release 0.3.0.
-pub fn encode_change(path: &str, parents: &[[u8; 32]], content: &str) -> Vec<u8> {
-    postcard::to_stdvec(&(1u8, path, parents, Some(content))).unwrap()
 }

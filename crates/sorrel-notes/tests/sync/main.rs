@@ -1,6 +1,5 @@
 //! Runs `sorrel-notes` processes against a real cluster, whose nodes are this executable.
 
-mod compaction;
 mod file_system;
 mod group;
 mod missing_changes;
@@ -15,7 +14,7 @@ use libtest_mimic::Trial;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sorrel_client::{Client, ClientOptions};
 
-use crate::group::{Device, Group, MAILBOX_QUOTA_BYTES, encode_change};
+use crate::group::{Device, Group, MAILBOX_QUOTA_BYTES};
 
 macro_rules! list_trials {
     ($($test:path),* $(,)?) => {
@@ -55,13 +54,6 @@ fn main() -> anyhow::Result<()> {
         missing_changes::sends_no_copy_of_earlier_version_before_history_arrives,
         missing_changes::fails_for_pruned_own_change_that_backup_from_another_device_lacks,
         missing_changes::fails_for_pruned_changes_until_loss_is_accepted,
-        compaction::sends_more_versions_than_the_mailbox_of_a_sleeper_holds,
-        compaction::sends_blobs_of_constant_size_for_small_edits,
-        compaction::erases_deleted_note_on_every_device,
-        compaction::keeps_edit_of_a_version_that_was_erased_meanwhile,
-        compaction::rebuilds_directories_from_summaries,
-        compaction::erases_versions_that_an_earlier_release_has_read,
-        compaction::restores_notes_from_archive_after_losing_every_device,
         file_system::keeps_replaced_and_deleted_versions_in_trash,
         file_system::stops_at_mass_deletion,
         file_system::ignores_link_at_path_of_deleted_note,
@@ -72,7 +64,6 @@ fn main() -> anyhow::Result<()> {
         file_system::sends_no_deletion_for_rename_to_excluded_name,
         file_system::sends_deletion_for_move_to_trash_directory,
         file_system::syncs_unusual_names,
-        file_system::fails_for_unsupported_names_unless_they_are_ignored,
         file_system::syncs_renames_of_case_and_unicode_form,
         file_system::sends_no_partial_or_temporary_file,
     ];
@@ -139,7 +130,7 @@ fn writes_nothing_through_hostile_paths(group: &Group) {
         client.send(None, "not a change").await.unwrap();
         for path in paths {
             client
-                .send(None, encode_change(path, &[], "text"))
+                .send(None, encode_first_version(path, "text"))
                 .await
                 .unwrap();
         }
@@ -274,7 +265,7 @@ fn recovers_own_changes_after_restore(group: &Group) {
             ..ClientOptions::default()
         };
         let client = Client::open(&phone.device, options).await.unwrap();
-        let change = encode_change("fork.md", &[], "after the restore");
+        let change = encode_first_version("fork.md", "after the restore");
         assert_eq!(client.send(None, change).await.unwrap().seq, 2);
         client.close().await;
     });
@@ -340,7 +331,7 @@ fn syncs_past_malformed_blob_without_standard_error(group: &Group) {
 /// The phone has pruned the laptop's note, and the laptop stays offline.
 fn applies_changes_while_one_is_missing(group: &Group) {
     let [phone, laptop, _] = &group.devices;
-    group.send_unretained_versions(laptop, "missing.md", &["text"]);
+    laptop.write_note("missing.md", "text");
     group.prune_devices(&[phone]);
     phone.write_note("available.md", "text");
     phone.sync_notes();
@@ -362,7 +353,7 @@ fn applies_changes_while_one_is_missing(group: &Group) {
 
 fn fails_once_for_lost_changes(group: &Group) {
     let [phone, ..] = &group.devices;
-    group.send_unretained_versions(phone, "pruned.md", &["text"]);
+    phone.write_note("pruned.md", "text");
     group.prune_devices(&group.devices.each_ref());
     let desktop = Device::new(group.directory.path(), "desktop");
     group.runtime.block_on(group.add_device(&desktop)).unwrap();
@@ -393,8 +384,8 @@ fn fails_once_for_lost_changes(group: &Group) {
 /// The phone has pruned its first changes, and the other two stay offline.
 fn applies_deferred_changes_when_their_holder_returns(group: &Group) {
     let [phone, laptop, _] = &group.devices;
-    group.send_unretained_versions(phone, "deferred.md", &["text"]);
-    group.send_unretained_versions(phone, "todo.md", &["first"]);
+    phone.write_note("deferred.md", "text");
+    phone.write_note("todo.md", "first");
     group.prune_devices(&[phone]);
     let desktop = Device::new(group.directory.path(), "desktop");
     group.runtime.block_on(group.add_device(&desktop)).unwrap();
@@ -434,4 +425,8 @@ fn sends_existing_notes_to_new_group(group: &Group) {
     group.create_devices();
 
     group.assert_converges_to(&[("own.md", "second"), ("received.md", "from the laptop")]);
+}
+
+fn encode_first_version(path: &str, content: &str) -> Vec<u8> {
+    postcard::to_stdvec(&(1u8, path, Vec::<[u8; 32]>::new(), Some(content))).unwrap()
 }

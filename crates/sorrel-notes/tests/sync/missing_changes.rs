@@ -129,7 +129,7 @@ pub fn updates_copies_of_earlier_versions(group: &Group) {
 
 pub fn fails_for_pruned_changes_until_loss_is_accepted(group: &Group) {
     let [phone, laptop, tablet] = &group.devices;
-    group.send_unretained_versions(phone, "todo.md", &["1"]);
+    phone.write_note("todo.md", "1");
     group.prune_devices(&[phone, laptop]);
 
     // The phone has pruned its own change, and the laptop its inbox.
@@ -156,7 +156,7 @@ pub fn fails_for_pruned_own_change_that_backup_from_another_device_lacks(group: 
     phone.write_note("first.md", "1");
     phone.sync_notes();
     let backup = read_files(&phone.notes);
-    group.send_unretained_versions(laptop, "later.md", &["2"]);
+    laptop.write_note("later.md", "2");
     group.converge();
     group.converge();
     group.runtime.block_on(async {
@@ -175,7 +175,10 @@ pub fn fails_for_pruned_own_change_that_backup_from_another_device_lacks(group: 
 
 pub fn sends_no_copy_of_earlier_version_before_history_arrives(group: &Group) {
     let [phone, laptop, _] = &group.devices;
-    group.send_unretained_versions(laptop, "todo.md", &["1", "2"]);
+    for version in ["1", "2"] {
+        laptop.write_note("todo.md", version);
+        laptop.sync_notes();
+    }
     // The adder then cannot upload the history.
     group.prune_devices(&[phone]);
     let desktop = crate::Device::new(group.directory.path(), "desktop");
