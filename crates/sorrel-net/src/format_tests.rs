@@ -201,7 +201,7 @@ async fn exchanges_stored_message_on_both_kinds_of_link() {
     let server = Server::bind();
     let acceptor = LinkAcceptor::new(&server.credentials).unwrap();
     let message = open_wire_fixtures().read_file("link-message.bin", || vec![2, 0, 0, 0, 8, 9]);
-    for (protocol, is_control) in [("sorrel-link/3", false), ("sorrel-control/3", true)] {
+    for (protocol, is_control) in [("sorrel-link/4", false), ("sorrel-control/4", true)] {
         let accept = async { acceptor.accept(server.accept_stream().await).await };
         let (link, stream) = tokio::join!(accept, server.connect_tls(Some(protocol)));
         let (link, mut stream) = (link.unwrap(), stream.unwrap());

@@ -3,7 +3,7 @@
 mod sample_map;
 
 use sorrel_fixtures::Fixtures;
-use sorrel_wire::{MailboxId, PROTOCOL_VERSION};
+use sorrel_wire::{LINK_PROTOCOL_VERSION, MailboxId};
 
 use self::sample_map::build_initial_map;
 pub use self::sample_map::{build_fixed_map, build_sample_map};
@@ -13,7 +13,7 @@ use crate::{ClusterConfig, MemberConfig, ShardKey};
 
 #[test]
 fn decodes_stored_peer_messages() {
-    Fixtures::new("wire", PROTOCOL_VERSION.into())
+    Fixtures::new("wire", LINK_PROTOCOL_VERSION.into())
         .assert_samples::<PeerMessage>("peer-message.txt");
 }
 

@@ -150,6 +150,8 @@ const ALL_TABLES: &[Table] = {
         RepeatedBlob,
         SendKeyIndex,
         PackedRecords,
+        FirstBlobIndex,
+        LaterRequest,
     ]
 };
 
@@ -291,18 +293,20 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
 /// Like [`select_singleton_check`]. Returns `None` for a table without one encoded type.
 fn select_table_check(table: Table) -> Option<SampleCheck> {
     Some(match table {
-        Table::Payload | Table::Singleton | Table::RepeatedBlob => return None,
-        Table::QueuedRecord => {
-            Fixtures::assert_samples::<Option<delivery::deletion_queue::QueuedRecord>>
+        Table::Payload | Table::Singleton | Table::QueuedRecord | Table::RepeatedBlob => {
+            return None;
         }
         Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
-        Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
+        Table::DeletionQueue | Table::LaterRequest => {
+            Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>
+        }
         Table::Version => Fixtures::assert_samples::<u32>,
         Table::Identities => Fixtures::assert_samples::<base::identities::Profile>,
         Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
         Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
-        Table::FirstBlob | Table::SendKeyIndex => Fixtures::assert_samples::<IndexPage>,
+        Table::FirstBlob => Fixtures::assert_samples::<Vec<BlobId>>,
+        Table::FirstBlobIndex | Table::SendKeyIndex => Fixtures::assert_samples::<IndexPage>,
         Table::PackedRecords => Fixtures::assert_samples::<Vec<history::PackedRun>>,
         Table::Peer => assert_tagged_samples::<peers::peer_table::PeerRecord>,
         Table::Alias => Fixtures::assert_samples::<(RecordId, history::Alias)>,
@@ -350,7 +354,13 @@ fn decodes_version_3_values() {
 
 #[test]
 fn decodes_version_4_values() {
-    let fixtures = Fixtures::new("device-entries", 4);
+    let fixtures = Fixtures::for_superseded_version("device-entries", 4);
+    assert_value_samples(&fixtures, &ALL_SINGLETONS[..78], &ALL_TABLES[..25]);
+}
+
+#[test]
+fn decodes_version_5_values() {
+    let fixtures = Fixtures::new("device-entries", 5);
     assert_value_samples(&fixtures, ALL_SINGLETONS, ALL_TABLES);
 }
 
@@ -372,6 +382,7 @@ fn decodes_version_2_messages_and_slot_values() {
     ] {
         fixtures.assert_samples::<message::RecordBatch>("records.txt");
     }
+    Fixtures::new("device-messages", 3).assert_samples::<history::DeletionList>("deletion.txt");
     fixtures.assert_samples::<history::Trailer>("trailer.txt");
     fixtures.assert_samples::<history::AliasTrailer>("alias-trailer.txt");
     fixtures.assert_samples::<legacy::v2::EncodedStatus>("status.txt");
@@ -471,6 +482,11 @@ fn continues_version_4_group() {
     assert_group_continues(4);
 }
 
+#[test]
+fn continues_version_5_group() {
+    assert_group_continues(5);
+}
+
 /// The copies of one directory may run different releases.
 #[test]
 fn derives_version_4_salts_of_keyed_blobs() {
@@ -514,7 +530,7 @@ fn recognizes_every_repeated_key_of_an_offline_version_3_backup() {
     let list_hash_keys = |entries: Entries| {
         let rows = entries
             .into_iter()
-            .filter(|(key, _)| key[0] == Table::FirstBlob as u8);
+            .filter(|(key, _)| key[0] == Table::FirstBlobIndex as u8);
         let pages = rows.map(|(_, value)| codec::decode::<IndexPage>(&value).unwrap());
         let entries = pages.flat_map(IndexPage::into_values).flatten();
         BTreeSet::from_iter(entries.map(|(digest, _)| digest))
@@ -588,7 +604,7 @@ fn assert_group_continues(version: u32) {
     let tables = BTreeSet::from_iter(entries.iter().flat_map(list_tables));
     // The others need a long backlog or a device of version 1, and are only scanned.
     let expected_tables = ALL_TABLES[..13].iter().map(|&table| match table {
-        Table::SendKey if version >= 4 => Table::SendKeyIndex as u8,
+        Table::SendKey if version >= 5 => Table::SendKeyIndex as u8,
         table => table as u8,
     });
     assert!(tables.is_superset(&expected_tables.collect()));

@@ -15,7 +15,9 @@ use sorrel_wire::notifier::{
 use sorrel_wire::relay_key::RelayPrivateKey;
 use sorrel_wire::shared::SharedWriteRequest;
 use sorrel_wire::signature::SigningKey;
-use sorrel_wire::{CellId, PROTOCOL_VERSION, ReadKey, ReleaseKey, WriteSecret, codec};
+use sorrel_wire::{
+    CellId, LINK_PROTOCOL_VERSION, PROTOCOL_VERSION, ReadKey, ReleaseKey, WriteSecret, codec,
+};
 
 fn open_fixtures() -> Fixtures {
     Fixtures::new("wire", PROTOCOL_VERSION.into())
@@ -26,6 +28,7 @@ fn decodes_stored_frames() {
     let fixtures = open_fixtures();
     fixtures.assert_samples::<DeviceFrame>("device-frame.txt");
     fixtures.assert_samples::<GatewayFrame>("gateway-frame.txt");
+    let fixtures = Fixtures::new("wire", LINK_PROTOCOL_VERSION.into());
     fixtures.assert_samples::<GatewayLinkFrame>("gateway-link-frame.txt");
     fixtures.assert_samples::<NodeLinkFrame>("node-link-frame.txt");
     fixtures.assert_samples::<GatewayQuery>("gateway-query.txt");

@@ -11,7 +11,7 @@ use openraft::testing::log_id;
 use openraft::type_config::alias::{EntryOf, LogIdOf};
 use openraft::{EntryPayload, RaftLogReader, Vote};
 use sorrel_fixtures::{FixedValue, Fixtures, assert_refusal};
-use sorrel_wire::{PROTOCOL_VERSION, codec};
+use sorrel_wire::{LINK_PROTOCOL_VERSION, codec};
 use tempfile::TempDir;
 
 use self::sample_map::{build_fixed_map, build_sample_map};
@@ -130,7 +130,7 @@ fn decodes_stored_states() {
 
 #[test]
 fn decodes_stored_control_messages() {
-    let fixtures = Fixtures::new("wire", PROTOCOL_VERSION.into());
+    let fixtures = Fixtures::new("wire", LINK_PROTOCOL_VERSION.into());
     let values = list_fixed_values();
     fixtures.assert_samples_with::<Request>("control-request.txt", &values);
     fixtures.assert_samples_with::<Result<Response, Refusal>>("control-response.txt", &values);

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
-use sorrel_wire::PROTOCOL_VERSION;
+use sorrel_wire::LINK_PROTOCOL_VERSION;
 use sorrel_wire::frame::NodeId;
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::net::{TcpStream, ToSocketAddrs};
@@ -53,7 +53,7 @@ pub enum LinkError {
     HandshakeTimeout,
 
     /// The peer has another protocol version, or negotiated none.
-    #[error("the peer does not support protocol_version={PROTOCOL_VERSION}")]
+    #[error("the peer does not support protocol_version={LINK_PROTOCOL_VERSION}")]
     UnsupportedVersion,
 
     /// The peer's certificate states no role.
@@ -317,11 +317,11 @@ fn set_peer_timeout(stream: &TcpStream, peer_timeout: Duration) -> io::Result<()
 }
 
 fn get_alpn_protocol() -> Vec<u8> {
-    format!("sorrel-link/{PROTOCOL_VERSION}").into_bytes()
+    format!("sorrel-link/{LINK_PROTOCOL_VERSION}").into_bytes()
 }
 
 fn get_control_alpn_protocol() -> Vec<u8> {
-    format!("sorrel-control/{PROTOCOL_VERSION}").into_bytes()
+    format!("sorrel-control/{LINK_PROTOCOL_VERSION}").into_bytes()
 }
 
 #[cfg(all(test, target_os = "linux"))]

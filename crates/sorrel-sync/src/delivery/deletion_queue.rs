@@ -49,7 +49,7 @@ pub(crate) struct QueuedRecord {
     pub cause: DeletionCause,
 }
 
-/// The call that has queued a record.
+/// The call that has queued a record. Version 4 has stored the first two variants as a `bool`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DeletionCause {
     Deletion,
@@ -95,15 +95,17 @@ impl DeletionQueue {
         database: &mut Database,
     ) -> StorageResult {
         let marker_key = Key::new(Table::QueuedRecord).with_record(record.id);
-        if let Some(later) = database.get::<Option<QueuedRecord>>(marker_key)? {
+        if database.get::<()>(marker_key)?.is_some() {
+            let later_key = Key::new(Table::LaterRequest).with_record(record.id);
+            let later: Option<QueuedRecord> = database.get(later_key)?;
             let is_deletion = |record: QueuedRecord| record.cause == DeletionCause::Deletion;
             if (has_copy || is_deletion(record)) && !later.is_some_and(is_deletion) {
-                database.put(marker_key, &Some(record))?;
+                database.put(later_key, &record)?;
             }
             return Ok(());
         }
         let stored = &mut *self.stored;
-        database.put(marker_key, &None::<QueuedRecord>)?;
+        database.put(marker_key, &())?;
         database.put(get_key(stored.end_index), &record)?;
         stored.end_index += 1;
         stored.waiting_bytes += payload_bytes;
@@ -147,10 +149,13 @@ impl DeletionQueue {
             if *is_replacement.get_or_insert(is_replaced) != is_replaced {
                 break;
             }
-            let marker_key = Key::new(Table::QueuedRecord).with_record(queued.id);
-            let later: Option<QueuedRecord> = database.get_required(marker_key)?;
+            let later_key = Key::new(Table::LaterRequest).with_record(queued.id);
+            let later: Option<QueuedRecord> = database.get(later_key)?;
+            if later.is_some() {
+                database.delete(later_key)?;
+            }
             database.delete(get_key(index))?;
-            database.delete(marker_key)?;
+            database.delete(Key::new(Table::QueuedRecord).with_record(queued.id))?;
             self.stored.first_index += 1;
             if !is_repetition {
                 let record = StoredRecord::load_applied(queued.id, database)?;

@@ -15,7 +15,7 @@ use crate::base::time::Clock;
 use crate::changes::RequestedChange;
 use crate::completeness::WaitCause;
 use crate::device::components::Components;
-use crate::history::{Cursor, InboxEntry, PRUNED_ENTRY_BYTES, PruneStep};
+use crate::history::{Cursor, InboxEntry, PRUNED_ENTRY_BYTES, PruneStep, pack_old_hashes};
 use crate::peers::holders::Holders;
 use crate::roster::Member;
 
@@ -153,7 +153,8 @@ impl<S: Storage> Device<S> {
             let max_count = max_bytes.div_ceil(PRUNED_ENTRY_BYTES);
             step.is_finished = step.is_finished
                 && history.pack_old_records(max_count, database)?
-                && pack_old_keys(max_count, database)?;
+                && pack_old_keys(max_count, database)?
+                && pack_old_hashes(max_count, database)?;
             if step.blob_count > 0 {
                 context.status_pass.reset_backoff();
             }

@@ -6,9 +6,9 @@
 use serde::{Deserialize, Serialize};
 use sorrel_wire::signature::Signature;
 
+use super::keys::INDEXED_HASH_BYTES;
 use super::records::scan_records;
 use super::{History, Origin, StoredRecord};
-use crate::base::blob_index::{DIGEST_BYTES, Digest};
 use crate::base::database::{Database, Key, Table};
 use crate::base::identity::{DeviceId, Secret};
 use crate::base::record::{Position, RecordHash, RecordHeader, RecordId, SIGNATURE_PREFIX_BYTES};
@@ -16,12 +16,12 @@ use crate::base::shares::Share;
 use crate::base::storage::StorageResult;
 
 /// The sequence numbers of one page. With pruned records it then just fits a page of SQLite.
-const PAGE_SEQ_COUNT: u64 = 70;
+const PAGE_SEQ_COUNT: u64 = 65;
 
 /// Records that a caller collects for [`pack_records`], which bounds their memory.
 pub(super) const MAX_BATCH_RECORDS: usize = 1024;
 
-/// What a page or a deletion keeps of one record.
+/// What a page or a deletion keeps of one record. Deletions are signed, so its encoding never changes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Stub {
     pub hash: RecordHash,
@@ -30,7 +30,7 @@ pub(super) struct Stub {
     /// Identifies stale fragments.
     signature_prefix: [u8; SIGNATURE_PREFIX_BYTES],
     /// Identifies a repeated send.
-    pub payload_hash_prefix: Digest,
+    pub payload_hash_prefix: [u8; INDEXED_HASH_BYTES],
 }
 
 /// Consecutive records that differ only in their stubs and custody secrets. A page is a list of these.
@@ -60,7 +60,7 @@ impl Stub {
     pub fn build_record(self, author: DeviceId, parent: Position, origin: Origin) -> StoredRecord {
         let (mut signature, mut payload_hash) = (Signature([[0; 32]; 2]), [0; 32]);
         signature.0[0][..SIGNATURE_PREFIX_BYTES].copy_from_slice(&self.signature_prefix);
-        payload_hash[..DIGEST_BYTES].copy_from_slice(&self.payload_hash_prefix);
+        payload_hash[..INDEXED_HASH_BYTES].copy_from_slice(&self.payload_hash_prefix);
         let header = RecordHeader {
             author,
             parent,

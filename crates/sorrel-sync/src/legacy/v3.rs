@@ -1,4 +1,4 @@
-//! The upgrade of a device's entries from versions 2 and 3.
+//! The upgrade of a device's entries from versions 2 to 4.
 //!
 //! Opening them writes nothing, which keeps a device on a full disk readable. Each load converts the values
 //! whose layout has changed in memory, and the first commit that writes anything stores them with the new version.
@@ -24,6 +24,9 @@ use crate::roster::Roster;
 
 /// The earliest version that this module converts.
 pub(crate) const MIN_READABLE_VERSION: u32 = 2;
+
+/// Version 5 has only added tables and variants to version 4, which therefore needs just the new number.
+const MAX_CONVERTED_VERSION: u32 = 3;
 
 /// The values that the conversion replaces.
 const REPLACED_SINGLETONS: &[Singleton] = &[
@@ -58,7 +61,7 @@ pub(crate) fn find_outdated_version(database: &mut Database) -> StorageResult<Op
 pub(crate) fn convert_entries(database: &mut Database) -> StorageResult<Option<u32>> {
     database.converted_entries.clear();
     let version = find_outdated_version(database)?;
-    if version.is_some() {
+    if version.is_some_and(|version| version <= MAX_CONVERTED_VERSION) {
         completeness::convert_entries(database)?;
         evictions::convert_entries(database)?;
         peers::convert_entries(database)?;
