@@ -19,4 +19,4 @@ writes 4 KiB more. The format is unchanged. The loss of a frame together with al
 
 **Test.** `no_damaged_log_block_silently_drops_a_durable_mutation` in `sorrel-store`, `damaged_last_frame_hides_no_confirmed_cell` in the relay simulator, and its fault `damaged-log-tail`.
 
-**Since store format 3** the second fsync is gone: see [one-sync-commits.md](../decisions/one-sync-commits.md).
+**Release 0.4.0** had [no second fsync](../decisions/one-sync-commits.md), which caused [32.3](bug-32.3-damaged-last-frame-is-taken-for-torn.md).

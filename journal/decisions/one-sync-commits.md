@@ -22,3 +22,5 @@ costs a salvage.
 
 **Test.** `one_sync_confirms_a_commit_whose_blocks_survive_any_single_overwrite` and `no_damaged_log_block_silently_drops_a_durable_mutation` in `sorrel-store`, and the fault `damaged-log-tail`.
 [store-tail.md](../measurements/store-tail.md) has the measured gain.
+
+**Reverted.** The narrower promise gave a wrong answer ([32.3](../bugs/bug-32.3-damaged-last-frame-is-taken-for-torn.md)). A commit waits for a later frame again, and frames keep their parity.

@@ -462,7 +462,8 @@ pub enum SyncAnswer {
     Page(ShardPage),
     /// Refuses a quorum read, because damage may have removed a write in the range from the responder.
     Damaged,
-    /// Refuses any other comparison of mailboxes, because the responder is importing the shard.
+    /// Refuses any other comparison of mailboxes, because the responder is importing the shard and had
+    /// nothing of it before.
     Importing,
     /// Changes that the requester may have missed, in answer to `Missed` or to the comparison of a whole
     /// shard. It may omit any, so the requester afterwards compares again.

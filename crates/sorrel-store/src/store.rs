@@ -40,11 +40,16 @@ pub trait Store: Send {
     fn poll_finished_export(&mut self) -> Option<(ExportId, Result<ShardPage, StoreError>)>;
 
     /// Opens an import of the mailboxes above those that `shard` has. It may do nothing unless the
-    /// shard is empty, or holds only what earlier imports have written.
+    /// shard is empty. It may also open on a shard whose contents no import has written.
     fn start_import(&mut self, shard: ShardId) -> Result<(), StoreError>;
 
     /// Returns the state of the import of `shard`.
     fn get_import_state(&self, shard: ShardId) -> ImportState;
+
+    /// Returns whether `shard` has an import, and was not empty when that opened.
+    fn has_contents_before_import(&self, _shard: ShardId) -> bool {
+        false
+    }
 
     /// Accepts the page that [`ImportState::Open`] asks for, and closes the import after the last
     /// one. A page is visible and durable only once the import is [`ImportState::Inactive`] and the

@@ -19,6 +19,9 @@ const WINDOW_BYTES: usize = 64 << 10;
 /// would starve beside many light ones.
 const WINDOWS_PER_TURN: usize = 4;
 
+/// A link closes once more waits to be written. Only one whose other end hardly reads gets there.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+
 /// Names a link, and is its token in an event loop. It is never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct LinkId(pub usize);
@@ -64,7 +67,7 @@ struct Link<C> {
     is_ready: bool,
     /// It is read again once `frames` have been written.
     is_paused: bool,
-    /// It closes once its input is used up.
+    /// It takes no further output, never pauses, and closes once its input is used up.
     has_failed: bool,
 }
 
@@ -110,10 +113,14 @@ impl<C: LinkCodec> LinkTable<C> {
             LinkCommand::Open(link_id, parts) => self.add_link(event_loop, link_id, *parts),
             LinkCommand::Close(link_id) => self.close_link(link_id),
             LinkCommand::Send(link_id, output) => {
-                if let Some(link) = self.links.get_mut(&link_id) {
+                if let Some(link) = (self.links.get_mut(&link_id)).filter(|link| !link.has_failed) {
                     link.mark_unwritten(link_id, &mut self.unwritten);
                     if link.codec.encode_output(output, &mut link.frames) {
                         link.mark_ready(link_id, &mut self.ready);
+                    }
+                    if link.frames.get_queued_bytes() > MAX_QUEUED_BYTES {
+                        tracing::warn!(is_peer = link_id.is_peer(), "closing an unread link");
+                        link.mark_failed(link_id, &mut self.ready);
                     }
                 }
             }
@@ -136,8 +143,9 @@ impl<C: LinkCodec> LinkTable<C> {
 
     pub fn handle_edge(&mut self, edge: Readiness) {
         if let Some(link) = self.links.get_mut(&LinkId(edge.token)) {
-            link.has_failed |= link.socket.get_tls_mut().handle_readiness(edge).is_err();
-            if edge.is_readable || link.has_failed {
+            if link.socket.get_tls_mut().handle_readiness(edge).is_err() {
+                link.mark_failed(LinkId(edge.token), &mut self.ready);
+            } else if edge.is_readable {
                 link.mark_ready(LinkId(edge.token), &mut self.ready);
             }
         }
@@ -151,7 +159,7 @@ impl<C: LinkCodec> LinkTable<C> {
     pub fn read_window(&mut self, inputs: &mut Vec<Input>) -> Option<Window<C>> {
         let (link_id, old_count) = (*self.ready.front()?, inputs.len());
         let link = self.links.get_mut(&link_id).expect("a ready link is open");
-        link.is_paused = link.frames.get_queued_bytes() >= C::PAUSE_BYTES;
+        link.is_paused = !link.has_failed && link.frames.get_queued_bytes() >= C::PAUSE_BYTES;
         let result = match link.is_paused {
             true => Ok(0),
             false => link.read_frames(&mut self.buffers, inputs),
@@ -195,12 +203,12 @@ impl<C: LinkCodec> LinkTable<C> {
                 return true;
             }
             if (link.socket.send(&mut self.buffers, &mut link.frames)).is_err() {
-                (link.has_failed, link.frames) = (true, FrameBuffer::default());
+                link.mark_failed(*link_id, &mut self.ready);
             } else if link.frames.get_queued_bytes() > 0 {
                 return true;
             }
             (link.is_unwritten, link.is_due) = (false, false);
-            if std::mem::take(&mut link.is_paused) || link.has_failed {
+            if std::mem::take(&mut link.is_paused) {
                 link.mark_ready(*link_id, &mut self.ready);
             }
             false
@@ -240,9 +248,15 @@ impl<C: LinkCodec> Link<C> {
         ready: &mut VecDeque<LinkId>,
     ) {
         if event_loop.register(self.socket.get_tls(), id.0).is_err() {
-            self.has_failed = true;
-            self.mark_ready(id, ready);
+            self.mark_failed(id, ready);
         }
+    }
+
+    /// No further edge may follow a failure, so the link must not wait for one.
+    fn mark_failed(&mut self, link_id: LinkId, ready: &mut VecDeque<LinkId>) {
+        (self.has_failed, self.is_paused) = (true, false);
+        self.frames = FrameBuffer::default();
+        self.mark_ready(link_id, ready);
     }
 
     fn mark_ready(&mut self, link_id: LinkId, ready: &mut VecDeque<LinkId>) {

@@ -2,14 +2,17 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use sorrel_net::event_loop::EventLoop;
-use sorrel_net::link::{LinkAcceptor, LinkConnector, LinkSocket};
+use sorrel_net::link::{FrameBuffer, LinkAcceptor, LinkConnector, LinkSocket};
 use sorrel_net::listener::{accept_connection, bind_listener};
 use sorrel_net::{CertificateAuthority, Role};
 use sorrel_relay::message::{LinkProbe, PeerMessage};
 use sorrel_relay::{Input, WINDOW_SIZE};
+use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::NodeId;
 
+use super::codecs::LinkCodec;
 use super::{LinkCommand, LinkGroup, LinkId, PeerCodec};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -90,6 +93,10 @@ impl Endpoint {
 }
 
 async fn connect_endpoints(link_count: usize) -> [Endpoint; 2] {
+    connect_sockets(link_count).await.map(Endpoint::new)
+}
+
+async fn connect_sockets(link_count: usize) -> [Vec<LinkSocket>; 2] {
     let authority = CertificateAuthority::generate().unwrap();
     let credentials = authority.issue_credentials(Role::Node(NodeId(0))).unwrap();
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
@@ -103,7 +110,7 @@ async fn connect_endpoints(link_count: usize) -> [Endpoint; 2] {
         clients.push(client.unwrap().into_socket().unwrap());
         servers.push(server.unwrap().into_socket().unwrap());
     }
-    [clients, servers].map(Endpoint::new)
+    [clients, servers]
 }
 
 #[tokio::test]
@@ -206,4 +213,60 @@ async fn turn_of_a_link_takes_many_small_messages() {
         lengths.len() < 200 && lengths[0] <= 4 * WINDOW_SIZE,
         "{lengths:?}"
     );
+}
+
+/// Like a gateway's link, it pauses while output waits. Each output is a frame of 64 KiB.
+struct PausingCodec;
+
+impl LinkCodec for PausingCodec {
+    type Remote = ();
+    type Output = ();
+
+    const PAUSE_BYTES: usize = 1 << 20;
+
+    fn get_remote(&self) {}
+
+    fn decode_frames(
+        &mut self,
+        _: &mut Bytes,
+        _: usize,
+        _: &mut Vec<Input>,
+    ) -> Result<usize, DecodeError> {
+        unreachable!("the other end sends nothing")
+    }
+
+    fn encode_output(&mut self, (): (), frames: &mut FrameBuffer) -> bool {
+        frames
+            .push_frame(&Bytes::from_static(&[0; 1 << 16]))
+            .unwrap();
+        false
+    }
+}
+
+/// 32 MiB exceed the kernel's buffers, and 256 MiB the limit of the queue.
+#[tokio::test]
+async fn link_with_unread_output_closes_after_a_reset_or_at_the_limit_of_its_queue() {
+    for (frame_count, is_reset) in [(512, true), (4096, false)] {
+        let [mut sockets, mut remote_sockets] = connect_sockets(1).await;
+        let (mut event_loop, mut group) = (EventLoop::new().unwrap(), LinkGroup::default());
+        let (link_id, origin) = (LinkId::from_peer(0), Instant::now());
+        let parts = Box::new((sockets.remove(0), PausingCodec));
+        group.apply_command(&event_loop, LinkCommand::Open(link_id, parts));
+        for _ in 0..frame_count {
+            group.apply_command(&event_loop, LinkCommand::Send(link_id, ()));
+            group.write_links(true);
+        }
+        if is_reset {
+            remote_sockets.clear();
+        }
+
+        let mut edges = Vec::new();
+        while !(group.read_window(&mut Vec::new())).is_some_and(|window| window.is_last) {
+            assert!(origin.elapsed() < TIMEOUT, "is_reset={is_reset}");
+            group.write_links(true);
+            let deadline = Instant::now() + Duration::from_millis(10);
+            event_loop.poll(deadline, &mut edges).unwrap();
+            edges.iter().for_each(|edge| group.handle_edge(*edge));
+        }
+    }
 }

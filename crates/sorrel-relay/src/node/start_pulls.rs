@@ -71,7 +71,7 @@ impl StartPulls {
     ) -> Result<(), StoreError> {
         self.pulling_shards.remove(&outcome.shard);
         if let Some(progress) = self.progress.get_mut(&(outcome.shard, outcome.epoch)) {
-            // Only an empty shard is imported, so that peer has nothing that it has voted for.
+            // A peer that answers `Importing` has nothing that it has voted for.
             if outcome.result == PullResult::Complete
                 || outcome.peer_condition == Some(PeerCondition::Importing)
             {

@@ -5,9 +5,10 @@ use sorrel_relay::message::{PeerMessage, SyncAnswer, SyncQuery};
 use sorrel_simulator::device::SECOND;
 use sorrel_simulator::relay::{Cluster, ClusterOptions, MailboxIndex, Violation};
 use sorrel_store::ShardId;
+use sorrel_store::fs::FileSystem;
 use sorrel_wire::frame::NodeId;
 
-use crate::{A, B, C, TestResult};
+use crate::{A, B, C, MAILBOX, TestResult};
 
 const MAILBOX_COUNT: usize = 20;
 const CELL_COUNT: u64 = 1000;
@@ -127,4 +128,38 @@ fn cells_that_pages_omit_are_fetched_afterwards() -> TestResult {
     })?;
     assert_eq!(cluster.get_status(C).cell_count, CELL_COUNT);
     cluster.verify_recovery()
+}
+
+/// `A` and `B` confirm cells. `A` is restored, and `B` loses its log but keeps those cells in one layer.
+#[test]
+fn start_pull_fetches_what_an_importing_partner_had_before_its_import() -> TestResult {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(ClusterOptions {
+            seed,
+            hides_log_positions: true,
+            ..ClusterOptions::default()
+        })?;
+        cluster.kill_node(C);
+        cluster.run_for(5 * SECOND)?;
+        let snapshot = cluster.take_snapshot(A);
+        let expected = cluster.store_cells(A, MAILBOX, 5)?;
+        cluster.shut_down_machine(B);
+        cluster.get_faulty_disk(B).remove_file("log-a").unwrap();
+        cluster.roll_back_disk(A, &snapshot);
+        // The import of `B` stays open.
+        cluster.set_message_filter(Some(|_, _, message| {
+            !matches!(message, PeerMessage::SyncRequest(request)
+                if matches!(request.query, SyncQuery::Page(_)))
+        }));
+        [A, B, C].into_iter().for_each(|id| cluster.start_node(id));
+
+        cluster.wait_until("the restored node votes", |cluster| {
+            cluster.get_status(A).voting_shard_count == 1
+        })?;
+
+        assert_eq!(cluster.get_status(A).cell_count, expected.len() as u64);
+        cluster.stop_faults();
+        cluster.verify_recovery()?;
+    }
+    Ok(())
 }

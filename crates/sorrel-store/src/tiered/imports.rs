@@ -29,8 +29,10 @@ pub(super) struct Imports {
 }
 
 struct Import {
-    /// Tells its jobs from those of an import that a deletion has ended.
+    /// Tells its jobs from those of an aborted import.
     id: u64,
+    /// The shard had runs when it opened.
+    has_earlier_runs: bool,
     /// `None` once it is closing.
     next_key: Option<CellKey>,
     queued_pages: Vec<ShardPage>,
@@ -69,6 +71,10 @@ impl Imports {
 
     pub fn is_active(&self, shard: ShardId) -> bool {
         self.shards.contains_key(&shard)
+    }
+
+    pub fn has_earlier_runs(&self, shard: ShardId) -> bool {
+        (self.shards.get(&shard)).is_some_and(|import| import.has_earlier_runs)
     }
 
     /// Returns whether the import of `shard` has room for a page, if there is one.
@@ -123,6 +129,7 @@ impl TieredStore {
         self.imports.last_id += 1;
         let import = Import {
             id: self.imports.last_id,
+            has_earlier_runs: last_id.is_some(),
             next_key: Some(CellKey::from_mailbox_start(range.first)),
             queued_pages: Vec::new(),
             queued_bytes: 0,
@@ -171,15 +178,29 @@ impl TieredStore {
         }
     }
 
-    /// Discards what the import of `shard` has not installed.
+    /// Discards what the import of `shard` has not installed. Like any other, it stays active until a
+    /// manifest names the rest.
     pub(super) fn abort_import(&mut self, shard: ShardId) {
-        if let Some(import) = self.imports.shards.remove(&shard) {
-            let writer = match import.writer {
-                WriterState::Idle(writer) => Some(writer),
-                WriterState::Running | WriterState::Finished => None,
-            };
-            self.discard_output(import.finished_runs.into(), writer);
-        }
+        let Some(import) = self.imports.shards.get_mut(&shard) else {
+            return;
+        };
+        self.imports.last_id += 1;
+        (import.id, import.next_key) = (self.imports.last_id, None);
+        (import.queued_pages, import.queued_bytes) = (Vec::new(), 0);
+        (import.pending_cell_count, import.pending_bytes) = (0, 0);
+        let writer = match std::mem::replace(&mut import.writer, WriterState::Finished) {
+            WriterState::Idle(writer) => Some(writer),
+            WriterState::Running | WriterState::Finished => None,
+        };
+        let runs = std::mem::take(&mut import.finished_runs);
+        self.discard_output(runs.into(), writer);
+        self.end_durable_imports();
+    }
+
+    /// For a shard whose deletion is logged next. No later record depends on its runs.
+    pub(super) fn delete_import(&mut self, shard: ShardId) {
+        self.abort_import(shard);
+        self.imports.shards.remove(&shard);
     }
 
     /// A failed job closes its import, which keeps the runs that were complete.
@@ -241,6 +262,11 @@ impl TieredStore {
                 import.manifest_number = self.manifest.started_count + 1;
             }
         }
+        self.end_durable_imports();
+    }
+
+    /// Apart from a deletion, nothing else ends an import.
+    fn end_durable_imports(&mut self) {
         self.imports.shards.retain(|_, import| {
             !matches!(import.writer, WriterState::Finished)
                 || !import.finished_runs.is_empty()

@@ -322,3 +322,40 @@ fn import_rejects_a_page_that_is_out_of_order() {
     copy_shard(&mut source, &mut target).unwrap();
     assert_same_range(&mut target.store, &mut source.store, MailboxRange::ALL);
 }
+
+/// A node takes an import that has ended, in a shard without a fault, for durable.
+#[test]
+fn import_that_a_repair_ends_stays_active_until_its_runs_are_durable() {
+    let mut source = create_source();
+    let mut uncommitted_count = 0;
+    for page_count in 1..14 {
+        let mut target = Node::create(create_options());
+        target.store.start_import(SHARD).unwrap();
+        for _ in 0..page_count {
+            if let ImportState::Open(first_key) = target.store.get_import_state(SHARD) {
+                let page = export_page(&mut source, first_key, PAGE_BYTES);
+                target.store.import_page(SHARD, page).unwrap();
+                target.run_second_without(TaskQueue::Checkpoint);
+            }
+        }
+        target.store.start_repair(SHARD);
+        target.run_second_without(TaskQueue::Checkpoint);
+        assert_eq!(target.store.list_faulty_shards(), []);
+        if target.store.get_import_state(SHARD) != ImportState::Inactive {
+            uncommitted_count += 1;
+            let result = target.remove_cells(iterate_mailbox_indexes().next().unwrap(), 0..1);
+            assert!(matches!(result, Err(StoreError::Busy)));
+            target.run_seconds(1);
+        }
+
+        assert_eq!(target.store.get_import_state(SHARD), ImportState::Inactive);
+        let disk = target.disk.recover_after_power_loss(0);
+        let mut restarted = Node::open(disk, create_options(), 1).unwrap();
+        assert_same_range(&mut restarted.store, &mut target.store, get_shard_range());
+        assert_eq!(
+            target.store.get_usage().cell_count,
+            restarted.store.get_usage().cell_count
+        );
+    }
+    assert!(uncommitted_count > 0);
+}
