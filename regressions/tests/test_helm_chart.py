@@ -4,11 +4,12 @@ import os
 import shutil
 import subprocess
 import urllib.request
+from functools import partial
 from pathlib import Path
 
 import yaml
 from harness.isolation import Network, mount_volume
-from harness.processes import SORREL, run_command, wait_until
+from harness.processes import MIB, SORREL, run_command, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 HELM = os.environ.get("HELM", REPOSITORY / "target/helm/bin/helm")
@@ -58,6 +59,13 @@ def start_pod(directory, workload, relay, prefix):
     return subprocess.Popen(command, env=environment, stderr=(directory / "log").open("w"))
 
 
+def restart_pod(directory, workload, pod):
+    """Starts the stopped `pod` again on its volumes."""
+    [container] = workload["spec"]["template"]["spec"]["containers"]
+    environment = os.environ | {entry["name"]: entry["value"] for entry in container["env"]}
+    return subprocess.Popen(pod.args, env=environment, stderr=(directory / "log").open("a"))
+
+
 def passes_probe(address, workload, kind):
     [container] = workload["spec"]["template"]["spec"]["containers"]
     probe = container[kind]["httpGet"]
@@ -71,16 +79,18 @@ def passes_probe(address, workload, kind):
         return False
 
 
-def test_pods_of_the_chart_relay_a_blob_and_stay_live_in_an_outage(root, timeout_s, monkeypatch):
+def create_cluster(root, monkeypatch):
+    """Runs the command of docs/containers.md, and returns the relay URL."""
     monkeypatch.chdir(root)
     monkeypatch.setenv("PATH", f"{Path(SORREL).parent}:{os.environ['PATH']}")
-    sample = run_command(
-        REPOSITORY / ".ci/print-samples", REPOSITORY / "docs/containers.md", "sh"
-    ).stdout
-    url = run_command("bash", "-eu", data=sample.encode()).stdout
-    manifests = yaml.safe_load_all(
-        run_command(HELM, "template", "sorrel", REPOSITORY / "deploy/helm").stdout
-    )
+    sample = run_command(REPOSITORY / ".ci/print-samples", REPOSITORY / "docs/containers.md", "sh")
+    return run_command("bash", "-eu", data=sample.stdout.encode()).stdout
+
+
+def render_chart(root, *options):
+    """Returns the manifests, each pod's workload and address, and the network that has those."""
+    output = run_command(HELM, "template", "sorrel", REPOSITORY / "deploy/helm", *options).stdout
+    manifests = list(yaml.safe_load_all(output))
     workloads = {
         f"{manifest['metadata']['name'].removeprefix('sorrel-')}{suffix}": manifest
         for manifest in manifests
@@ -93,6 +103,12 @@ def test_pods_of_the_chart_relay_a_blob_and_stay_live_in_an_outage(root, timeout
         "".join(f"{address} sorrel-{name}\n" for name, address in addresses.items())
     )
     run_command("mount", "--bind", root / "hosts", "/etc/hosts")
+    return manifests, workloads, addresses, network
+
+
+def test_pods_of_the_chart_relay_a_blob_and_stay_live_in_an_outage(root, timeout_s, monkeypatch):
+    url = create_cluster(root, monkeypatch)
+    _, workloads, addresses, network = render_chart(root)
 
     def wait_for_probes(kind, *names):
         return wait_until(
@@ -128,3 +144,105 @@ def test_pods_of_the_chart_relay_a_blob_and_stay_live_in_an_outage(root, timeout
         timeout_s,
     )
     assert wait_for_probes("livenessProbe", "node-0", "gateway", "gateway-copy")
+
+
+def test_no_eviction_that_the_budget_allows_stops_sends(root, timeout_s, monkeypatch):
+    """Through a lost volume, an addition and a rolling restart. The budget counts the ready pods."""
+    url = create_cluster(root, monkeypatch).replace("relay.example:443", "sorrel-gateway:7500")
+    manifests, workloads, addresses, network = render_chart(root, "--set=nodes.node-3=a")
+    [budget] = (
+        item["spec"]
+        for item in manifests
+        if (item["kind"], item["metadata"]["name"]) == ("PodDisruptionBudget", "sorrel-node")
+    )
+    node_names, pods = ["node-0", "node-1", "node-2"], {}
+
+    def run_cluster_command(*arguments):
+        run_command(SORREL, "cluster", *arguments, "--dir", "relay")
+
+    def create_pod(name):
+        prefix = network.build_prefix(name)
+        pods[name] = start_pod(root / name, workloads[name], root / "relay", prefix)
+
+    def passes(kind, name):
+        return passes_probe(addresses[name], workloads[name], kind)
+
+    def is_eviction_allowed():
+        unready_count = sum(not passes("readinessProbe", name) for name in node_names)
+        return unready_count < budget["maxUnavailable"]
+
+    def send_blob(blob):
+        arguments = ["--dir", "phone", f"--timeout={timeout_s}s"]
+        return (
+            run_command(SORREL, "device", "send", *arguments, data=blob, check=False).returncode
+            == 0
+        )
+
+    def evict_pod(name):
+        assert wait_until(is_eviction_allowed, timeout_s)
+        pods[name].terminate()
+        assert pods[name].wait(timeout_s) == 0
+        assert send_blob(b"note")
+
+    def replace_pod(name):
+        pods[name] = restart_pod(root / name, workloads[name], pods[name])
+        assert wait_until(lambda: passes("startupProbe", name), timeout_s)
+
+    for name in [*node_names, "gateway"]:
+        create_pod(name)
+    run_cluster_command("form")
+    run_command(SORREL, "device", "create", "--dir", "phone", "--relay", url)
+    code = run_command(SORREL, "device", "link", "--dir", "laptop", "--relay", url).stdout
+    run_command(SORREL, "device", "add", "--dir", "phone", code)
+    assert send_blob(os.urandom(4 * MIB))
+
+    # At these rates, the copy takes over an hour.
+    run_cluster_command("tune", "--repair-rate=1KiB", "--move-rate=1KiB")
+    evict_pod("node-0")
+    shutil.rmtree(root / "node-0/volumes/data/data")
+    replace_pod("node-0")
+    assert not wait_until(is_eviction_allowed, 10)
+    run_cluster_command("tune", "--reset")
+    evict_pod("node-1")
+    replace_pod("node-1")
+
+    run_cluster_command("add-node", "sorrel-node-3:7400@a")
+    node_names.append("node-3")
+    create_pod("node-3")
+    assert wait_until(lambda: passes("startupProbe", "node-3"), timeout_s)
+    run_cluster_command("status", "--wait", f"--timeout={timeout_s}s")
+    for name in node_names:
+        evict_pod(name)
+        replace_pod(name)
+
+
+def test_documented_deployment_answers_a_probe_on_ipv6(root, timeout_s, monkeypatch):
+    """The kubelet probes the pod's primary address, which an IPv6 cluster makes an IPv6 one."""
+    create_cluster(root, monkeypatch)
+    _, workloads, _, _ = render_chart(root)
+    subprocess.Popen([SORREL, "gateway", "--config", "relay/gateway-0/config.toml"])
+
+    for address in ("127.0.0.1", "[::1]"):
+        probe = partial(passes_probe, address, workloads["gateway"], "startupProbe")
+        assert wait_until(probe, timeout_s), address
+
+
+def test_new_cluster_refuses_the_state_volume_of_an_old_one(root, timeout_s, monkeypatch):
+    """`helm uninstall` keeps the claims. The operator has deleted only those named `data`."""
+    create_cluster(root, monkeypatch)
+    _, workloads, addresses, network = render_chart(root)
+    directory, workload = root / "node-0", workloads["node-0"]
+    pod = start_pod(directory, workload, root / "relay", network.build_prefix("node-0"))
+    assert wait_until(
+        lambda: passes_probe(addresses["node-0"], workload, "startupProbe"), timeout_s
+    )
+    pod.terminate()
+    pod.wait(timeout_s)
+    shutil.rmtree(directory / "volumes/data/data")
+    shutil.rmtree(root / "relay")
+    create_cluster(root, monkeypatch)
+    for path in (root / "relay/node-0/credentials").iterdir():
+        shutil.copyfile(path, directory / "volumes/files" / path.name)
+
+    assert restart_pod(directory, workload, pod).wait(timeout_s) == 1
+    assert "belongs to another cluster" in (directory / "log").read_text()

@@ -14,16 +14,19 @@ const MAX_LOAD_AGE: Duration = Duration::from_secs(300);
 /// Loads of further gateways are dropped.
 const MAX_GATEWAY_COUNT: usize = 4096;
 
-/// The last load of each gateway ID, and when it arrived.
+/// A gateway ID and a process nonce. Replicas that share one gateway's files differ only in the nonce.
+pub type GatewayKey = (u32, u32);
+
+/// The last load of each gateway process, and when it arrived.
 #[derive(Default)]
-pub struct GatewayLoads(BTreeMap<u32, (GatewayLoad, Instant)>);
+pub struct GatewayLoads(BTreeMap<GatewayKey, (GatewayLoad, Instant)>);
 
 impl GatewayLoads {
     /// Returns the mean connection count, if another gateway that has started recently is below it.
-    pub fn record_load(&mut self, gateway_id: u32, load: GatewayLoad, now: Instant) -> Option<u32> {
+    pub fn record_load(&mut self, key: GatewayKey, load: GatewayLoad, now: Instant) -> Option<u32> {
         self.0.retain(|_, (_, time)| now - *time < MAX_LOAD_AGE);
-        if self.0.len() < MAX_GATEWAY_COUNT || self.0.contains_key(&gateway_id) {
-            self.0.insert(gateway_id, (load, now));
+        if self.0.len() < MAX_GATEWAY_COUNT || self.0.contains_key(&key) {
+            self.0.insert(key, (load, now));
         }
         let max_age = Duration::from_secs(load.max_age_s.into());
         let loads = (self.0.iter()).filter(|(_, (_, time))| now - *time <= max_age);
@@ -35,7 +38,7 @@ impl GatewayLoads {
             .sum::<u64>()
             .checked_div(loads.clone().count() as u64)? as u32;
         let has_underused_gateway = loads.any(|(id, load)| {
-            id != gateway_id && load.uptime_s < MAX_UPTIME_S && load.connection_count < mean_count
+            id != key && load.uptime_s < MAX_UPTIME_S && load.connection_count < mean_count
         });
         has_underused_gateway.then_some(mean_count)
     }
@@ -62,9 +65,12 @@ mod tests {
             (create_load(2_000, 5), 0, None),
         ] {
             let (mut loads, start) = (GatewayLoads::default(), Instant::now());
-            assert_eq!(loads.record_load(1, other_load, start), None);
+            assert_eq!(loads.record_load((0, 1), other_load, start), None);
             let now = start + Duration::from_secs(age_s);
-            assert_eq!(loads.record_load(0, create_load(1_900, 5), now), expected);
+            assert_eq!(
+                loads.record_load((0, 0), create_load(1_900, 5), now),
+                expected
+            );
         }
     }
 }

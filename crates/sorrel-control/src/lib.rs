@@ -28,6 +28,7 @@ mod record_fetch;
 mod registrations;
 mod runtime_file;
 mod service;
+mod state_owner;
 mod status;
 mod status_text;
 mod tuning;
@@ -111,6 +112,12 @@ pub enum ControlError {
     #[error(transparent)]
     Directory(std::io::Error),
 
+    /// The state directory is left from another cluster.
+    #[error(
+        "state_directory={0:?} belongs to another cluster; erase it, or use that cluster's credentials"
+    )]
+    ForeignState(std::path::PathBuf),
+
     /// A node with an empty disk cannot read its list of added nodes.
     #[error("{0}; copy this file from another node or from the operator's directory")]
     AddedNodes(#[from] ConfigError),
@@ -191,6 +198,7 @@ impl ControlPlane {
     ) -> Result<Arc<Self>, ControlError> {
         check_fixed_settings(config, &core.get_map())?;
         create_private_directory(config.get_state_directory()).map_err(ControlError::Directory)?;
+        state_owner::claim_state_directory(config, secrets)?;
         let state_file = raft::StateFile::locate(&config.data_directory.join(STATE_FILE_NAME))?;
         let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
         let added_nodes = Arc::new(AddedNodes::load(config, &core.get_map())?);

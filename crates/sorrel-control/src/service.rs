@@ -44,7 +44,7 @@ impl ControlPlane {
                 self.later_key_announced.notify_one();
             }
             let mean_count = (self.lock_activity().gateway_loads).record_load(
-                report.gateway_id,
+                (report.gateway_id, report.process_nonce),
                 load,
                 tokio::time::Instant::now(),
             );

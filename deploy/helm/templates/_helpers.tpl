@@ -23,7 +23,7 @@ securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: { drop: [ALL] }
-# /health is no probe: it fails while other machines are down, which no restart repairs.
+# /health is no liveness probe: it fails while other machines are down, which no restart repairs.
 startupProbe:
   httpGet: { path: /live, port: metrics }
   periodSeconds: 5
@@ -34,7 +34,7 @@ livenessProbe:
   timeoutSeconds: 5
   failureThreshold: 6
 readinessProbe:
-  httpGet: { path: /ready, port: metrics }
+  httpGet: { path: {{ .readinessPath }}, port: metrics }
   periodSeconds: 2
   timeoutSeconds: 2
 {{- end }}

@@ -47,7 +47,7 @@ spec:
             - { name: devices, containerPort: 7500 }
             - { name: metrics, containerPort: 7501 }
           resources: {{- toYaml .Values.gateway.resources | nindent 12 }}
-          {{- include "sorrel.containerSettings" . | nindent 10 }}
+          {{- include "sorrel.containerSettings" (dict "readinessPath" "/ready") | nindent 10 }}
           volumeMounts:
             - { name: files, mountPath: /etc/sorrel, readOnly: true }
       volumes:

@@ -60,7 +60,8 @@ spec:
             - { name: link, containerPort: 7400 }
             - { name: metrics, containerPort: 7401 }
           resources: {{- toYaml $.Values.node.resources | nindent 12 }}
-          {{- include "sorrel.containerSettings" $ | nindent 10 }}
+          {{- /* The disruption budget counts ready pods, so a node is ready only while it votes. */}}
+          {{- include "sorrel.containerSettings" (dict "readinessPath" "/health") | nindent 10 }}
           volumeMounts:
             - { name: files, mountPath: /etc/sorrel/config.toml, subPath: config.toml, readOnly: true }
             {{- if $.Values.node.hasFoundersFile }}

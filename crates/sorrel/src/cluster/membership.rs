@@ -34,7 +34,7 @@ pub(super) async fn add_nodes(
     let pending_members = list_pending_members(layout, &map);
     let members = endpoints.iter().map(|endpoint| {
         let member = pending_members.iter().find(|member| {
-            member.address == endpoint.address.to_string()
+            member.address == endpoint.format_address()
                 && member.zone == endpoint.zone
                 && (layout.load_addresses(member.node_id.into()))
                     .is_ok_and(|bind| bind == endpoint.bind)
