@@ -25,7 +25,9 @@ use std::time::Duration;
 use sorrel_net::event_loop::{EventLoop, QueueSender};
 use sorrel_net::link::{LinkAcceptor, LinkConnector};
 use sorrel_net::listener::bind_listener;
-use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit, spawn_thread};
+use sorrel_net::process::{
+    listen_for_shutdown, raise_open_file_limit, run_main_future, spawn_thread,
+};
 use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
 use sorrel_store::Notifier;
 use tokio::net::TcpListener;
@@ -57,10 +59,12 @@ const LOG_FLUSH_DELAY: Duration = Duration::from_millis(500);
 /// Runs a node on its own runtime until SIGINT or SIGTERM.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
     raise_open_file_limit()?;
-    tokio::runtime::Builder::new_current_thread()
+    let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .build()?
-        .block_on(async { start_node(config, listen_for_shutdown()?, start_exit_timer).await })
+        .build()?;
+    run_main_future(runtime, async {
+        start_node(config, listen_for_shutdown()?, start_exit_timer).await
+    })
 }
 
 /// Ends the process after [`EXIT_TIMEOUT`], because closing the store waits for threads that may hang.

@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use sorrel_gateway::{check_gateway_config, load_gateway_config};
 use sorrel_net::RELEASE_VERSION;
 use sorrel_net::config::{load_toml, resolve_config_paths};
-use sorrel_net::process::{build_thread_pool, listen_for_shutdown, spawn_thread};
+use sorrel_net::process::{build_thread_pool, listen_for_shutdown, run_main_future, spawn_thread};
 use sorrel_node::{NodeError, check_node_config};
 use sorrel_notifier::{Notifier, check_notifier_config, load_notifier_config};
 use sorrel_relay::NodeConfig;
@@ -188,13 +188,14 @@ fn run_gateway(config_file: &Path) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(async {
+    run_main_future(runtime, async {
         Ok(sorrel_gateway::run_gateway(config_file, listen_for_shutdown()?).await?)
     })
 }
 
 fn run_notifier(config_file: &Path) -> Result<()> {
-    build_thread_pool(tokio::runtime::Builder::new_multi_thread().enable_all())?.block_on(async {
+    let runtime = build_thread_pool(tokio::runtime::Builder::new_multi_thread().enable_all())?;
+    run_main_future(runtime, async {
         let shutdown = listen_for_shutdown()?;
         let notifier = Notifier::start(&load_notifier_config(config_file)?)?;
         tracing::info!(listen_address = %notifier.get_listen_address(), "notifier is listening");
