@@ -32,6 +32,21 @@ A relay of 0.3.0 has no root. Its signing key, which its devices pin, counts as 
 
 `verify` uses the operator's old certificate, as the thief would, and fails while any node or the notifier accepts it.
 
+## Backups and open rotations
+
+The first version compared a directory with the cluster by tokens and relay keys only ([35.1](../bugs/bug-35.1-outdated-backup-destroys-root-key.md), [35.2](../bugs/bug-35.2-root-rotation-keeps-leaked-secrets.md)).
+
+| Question | Option | Result |
+|---|---|---|
+| How a command learns a node's authorities | A field in its report | Rejected. A node that refuses the certificate sends no report. |
+| | **The chain in the TLS handshake** | No message and no further connection. Gateways learn the notifier's in the same way. |
+| Which key in the offline file may sign | The previous one only beside `previous-tls.pem` | Rejected. After a `start` whose directory was lost before any deployment, no rotation would ever be possible. |
+| | **Any, if the running cluster confirms the directory; the file only grows** | The new chain includes the abandoned root, so a device that got that URL follows too. |
+| A token rotation is open | Refuse `start` | Rejected. It delays the answer to a leak, and locks out dormant devices first. |
+| | **Append a third token** | `finish` revokes both earlier ones. |
+
+Wrong guess: that a later authority is one whose predecessor is the directory's. Two copies of a directory can each start a rotation, and then both succeed the same authority.
+
 ## What remains
 
 If the root itself leaks, the thief can sign a URL too, and the app's delivery route decides. `cluster_secret` and the storage keys do not rotate.

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sorrel_net::link::LinkConnector;
+use sorrel_net::Role;
+use sorrel_net::link::{LinkConnector, PeerTrust};
 use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, sleep};
 
@@ -41,9 +42,17 @@ pub struct Operator {
 /// Why an operation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum OperatorError {
-    /// The nodes are down, or the credentials belong to another cluster.
+    /// The nodes are down or unreachable.
     #[error("no node answers")]
     NoAnswer,
+
+    /// No node answers, and these run with other credentials.
+    #[error(
+        "node_ids={:?} run with another certificate authority than this directory; it belongs to \
+         another cluster, or it or their tls.pem is from before a `rotate-root`",
+        .0.iter().map(|id| id.0).collect::<Vec<_>>()
+    )]
+    UnknownAuthority(Vec<NodeId>),
 
     /// A majority of the voters is down.
     #[error("the control group had no leader for timeout={LEADER_TIMEOUT:?}")]
@@ -82,7 +91,28 @@ impl Operator {
     pub async fn query_status(&self) -> ClusterStatus {
         let seeds = list_member_targets(&self.seeds);
         let (reports, map) = self.client.survey_cluster(seeds).await;
-        ClusterStatus::from_reports(&self.seeds, &reports, map)
+        let mut status = ClusterStatus::from_reports(&self.seeds, &reports, map);
+        for node in &mut status.nodes {
+            node.trust = self.find_trust(node.member.node_id);
+        }
+        if status.map.is_none() {
+            status.problems = vec![self.explain_silence().to_string()];
+        }
+        status
+    }
+
+    /// Returns the error for a survey that no node has answered.
+    pub fn explain_silence(&self) -> OperatorError {
+        let mut node_ids = Vec::from_iter(self.seeds.iter().map(|seed| seed.node_id));
+        node_ids.retain(|id| self.find_trust(*id) == Some(PeerTrust::UnknownAuthority));
+        match node_ids.is_empty() {
+            true => OperatorError::NoAnswer,
+            false => OperatorError::UnknownAuthority(node_ids),
+        }
+    }
+
+    fn find_trust(&self, node_id: NodeId) -> Option<PeerTrust> {
+        (self.client.get_connector()).find_peer_trust(Role::Node(node_id))
     }
 
     /// Gives `record` to the nodes that answered for `status`. Returns its union with theirs, and the
@@ -149,7 +179,7 @@ impl Operator {
         let seeds = list_member_targets(&self.seeds);
         let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
         exclude_unwritable_nodes(&mut reports, lost_ids);
-        let map = map.ok_or(OperatorError::NoAnswer)?;
+        let map = map.ok_or_else(|| self.explain_silence())?;
         let mut member_ids = list_unknown_peers(&map, &reports);
         member_ids.extend(map.list_nodes().map(|(node_id, _)| node_id));
         let lost_ids = lost_ids | &(removed_ids & &member_ids);
@@ -214,6 +244,12 @@ impl Operator {
                 absent_ids.retain(|node_id| map.is_lost(*node_id));
                 return Ok(absent_ids);
             }
+            if is_late
+                && map.is_none()
+                && let error @ OperatorError::UnknownAuthority(_) = self.explain_silence()
+            {
+                return Err(error);
+            }
             absent_ids = self.seeds.iter().map(|seed| seed.node_id).collect();
             if let Some(map) = map.as_ref().filter(|_| is_late) {
                 let node_ids = &absent_ids | &list_unknown_peers(map, &reports);
@@ -248,7 +284,7 @@ impl Operator {
     pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>, OperatorError> {
         let seeds = list_member_targets(&self.seeds);
         let (_, map) = self.client.survey_cluster(seeds).await;
-        map.ok_or(OperatorError::NoAnswer)
+        map.ok_or_else(|| self.explain_silence())
     }
 
     async fn commit_changes(&self, changes: Vec<MapChange>) -> Result<Outcomes, OperatorError> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::Serialize;
+use sorrel_net::link::PeerTrust;
 use sorrel_wire::discovery::GatewayReport;
 
 use super::ControlRole;
@@ -89,6 +90,9 @@ pub struct MemberStatus {
     pub version: Option<String>,
     /// The generations of the relay key that it has loaded, if it answered.
     pub key_epochs: Vec<u32>,
+    /// What its certificates show, if it has presented any.
+    #[serde(skip)]
+    pub trust: Option<PeerTrust>,
     /// `None` if it did not answer.
     pub status: Option<NodeStatus>,
 }
@@ -231,6 +235,7 @@ impl MemberStatus {
             control_role: report.and_then(|report| Some(report.member.as_ref()?.role)),
             version: report.map(|report| report.version.clone()),
             key_epochs: report.map_or_else(Vec::new, |report| report.key_epochs.clone()),
+            trust: None,
             status: report.map(|report| report.status.clone()),
         }
     }

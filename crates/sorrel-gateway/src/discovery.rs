@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
-use sorrel_net::{AccessToken, RELEASE_VERSION};
+use sorrel_net::link::{LinkConnector, LinkReader, LinkSender, PeerTrust};
+use sorrel_net::{AccessToken, RELEASE_VERSION, Role};
 use sorrel_wire::codec;
 use sorrel_wire::discovery::{GatewayQuery, GatewayReport, NodeListAnswer, NodeListQuery};
 use sorrel_wire::frame::NodeId;
@@ -205,6 +205,12 @@ impl Discovery {
                     .iter()
                     .map(ToString::to_string),
             ),
+            notifier_trust_anchors: match self.connector.find_peer_trust(Role::Notifier) {
+                Some(PeerTrust::Anchors(anchors)) => {
+                    anchors.iter().map(ToString::to_string).collect()
+                }
+                _ => Vec::new(),
+            },
         }
     }
 

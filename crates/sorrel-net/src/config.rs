@@ -136,10 +136,14 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
 /// Replaces `path` with `contents`, durably and readable by the owner only (mode 0600).
 ///
 /// A reader, or a restart after a crash, sees the old or the new contents in full. The next write
-/// in the same directory removes the contents that a killed writer left in its temporary file.
+/// in the same directory removes the contents that a killed writer left in its temporary file. If
+/// `path` is a symbolic link, its target is replaced, and must exist.
 pub fn write_file_atomically(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let write = || {
-        let path = std::path::absolute(path)?;
+        let path = match path.is_symlink() {
+            true => path.canonicalize()?,
+            false => std::path::absolute(path)?,
+        };
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         for entry in directory.read_dir()?.flatten() {
             // Fails for a file that another writer has locked, renamed or removed.

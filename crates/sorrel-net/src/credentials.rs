@@ -139,6 +139,13 @@ impl CertificateAuthority {
         Ok(successor)
     }
 
+    /// Returns the [`Credentials::list_trust_anchors`] of the credentials that it issues.
+    pub fn list_trust_anchors(&self) -> Vec<TrustAnchor> {
+        let previous = (self.predecessor.iter()).map(|previous| &previous.ca_certificate);
+        let certificates = [&self.certificate].into_iter().chain(previous);
+        certificates.map(TrustAnchor::from_certificate).collect()
+    }
+
     /// Returns whether its credentials also trust the CA that it succeeds.
     pub fn has_predecessor(&self) -> bool {
         self.predecessor.is_some()
@@ -308,6 +315,12 @@ impl fmt::Debug for Credentials {
 /// Returns the SHA-256 fingerprint, in hexadecimal.
 pub(crate) fn compute_digest(certificate: &CertificateDer<'_>) -> String {
     data_encoding::HEXLOWER.encode(digest(&SHA256, certificate).as_ref())
+}
+
+/// Returns the [`Credentials::list_trust_anchors`] of the holder whose [`Credentials::list_chain`] is `chain`.
+pub(crate) fn list_chain_anchors(chain: &[CertificateDer<'_>]) -> Vec<TrustAnchor> {
+    let ca_certificates = chain.iter().skip(1).step_by(2);
+    ca_certificates.map(TrustAnchor::from_certificate).collect()
 }
 
 fn build_ca_parameters() -> CertificateParams {

@@ -12,7 +12,8 @@ use crate::RelayUrl;
 /// Every root key that a relay has had, oldest first. Each signs the next one, and the last signs the
 /// URL's trust anchor and verifying key.
 ///
-/// It is empty for a relay of an earlier release, whose first root key is its verifying key.
+/// The first is the relay's first verifying key, which a URL without a chain implies. Only the chains
+/// of relays that release 0.4.0 created begin with a separate key.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RootChain(Vec<(VerifyingKey, Signature)>);
 
@@ -40,7 +41,7 @@ impl RelayUrl {
     }
 
     /// Makes `root_key` the root, and signs the trust anchor and the verifying key with it.
-    /// `previous_root_key` is the root so far, and `None` for a new relay.
+    /// `previous_root_key` is the root so far, or `None` to replace that in the chain.
     pub fn sign_keys(&mut self, previous_root_key: Option<&SigningKey>, root_key: &SigningKey) {
         let (key, signature) = (
             root_key.get_verifying_key(),
@@ -58,20 +59,27 @@ impl RelayUrl {
     /// Returns the URL that a device with this one stores when it is given `url`, or `None` if `url`
     /// belongs to another relay or has earlier keys.
     pub fn accept_replacement(&self, url: &Self) -> Option<Self> {
-        if url.verifying_key == self.verifying_key {
-            // Nothing that the device trusts has signed the chain of `url`.
-            let root_chain = self.root_chain.clone();
-            return Some(Self {
-                root_chain,
-                ..url.clone()
-            });
+        if self.is_root_of(url) {
+            return Some(url.clone());
         }
+        // Nothing that the device trusts has signed the chain of `url`.
+        (url.verifying_key == self.verifying_key).then(|| Self {
+            root_chain: self.root_chain.clone(),
+            ..url.clone()
+        })
+    }
+
+    /// Returns whether signatures lead from this URL's root key to the keys of `url`.
+    fn is_root_of(&self, url: &Self) -> bool {
         let (links, root_key) = (&url.root_chain.0, self.get_root_key());
-        let links = &links[links.iter().position(|(key, _)| *key == root_key)?..];
+        let Some(index) = links.iter().position(|(key, _)| *key == root_key) else {
+            return false;
+        };
+        let links = &links[index..];
         let digests = (links[1..].iter()).map(|(key, _)| compute_successor_digest(key));
         let is_signed = (links.iter().zip(digests.chain([url.compute_keys_digest()])))
             .all(|((key, signature), digest)| key.verify(&digest, signature));
-        (is_signed && url.get_identity_key() == self.get_identity_key()).then(|| url.clone())
+        is_signed && url.get_identity_key() == self.get_identity_key()
     }
 
     fn compute_keys_digest(&self) -> [u8; 32] {

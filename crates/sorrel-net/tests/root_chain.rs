@@ -70,3 +70,17 @@ fn keeps_the_root_while_the_verifying_key_stays() {
     other_url.sign_keys(None, &derive_key(9));
     assert_eq!(url.accept_replacement(&other_url), Some(url));
 }
+
+#[test]
+fn adopts_a_chain_that_its_verifying_key_has_signed_and_then_refuses_that_key() {
+    let short_url = build_url_without_chain();
+    let mut url = short_url.clone();
+    url.sign_keys(Some(&derive_key(0)), &derive_key(1));
+
+    assert_eq!(short_url.accept_replacement(&url), Some(url.clone()));
+    assert_eq!(url.accept_replacement(&short_url), Some(url.clone()));
+    assert_eq!(
+        url.accept_replacement(&rotate_keys(&short_url, Some(0), 9)),
+        None
+    );
+}

@@ -48,6 +48,8 @@ pub struct GatewayReport {
     pub token_digests: Vec<String>,
     /// The CAs that it trusts and presents, newest first, as relay URLs name them.
     pub trust_anchors: Vec<String>,
+    /// Those that the notifier presented in its last handshake with the gateway, if any succeeded.
+    pub notifier_trust_anchors: Vec<String>,
 }
 
 /// Asks for the nodes that a gateway links to.

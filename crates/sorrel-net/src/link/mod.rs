@@ -10,12 +10,13 @@ mod listener;
 mod sender;
 mod socket;
 
+use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use rustls::{AlertDescription, ClientConfig, ServerConfig};
+use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use sorrel_wire::LINK_PROTOCOL_VERSION;
 use sorrel_wire::frame::NodeId;
@@ -28,6 +29,7 @@ pub use listener::LinkListener;
 pub use sender::{LinkSender, SendError};
 pub use socket::LinkSocket;
 
+use crate::TrustAnchor;
 use crate::credentials::{Credentials, CredentialsError, Role};
 use crate::tls::{self, TlsStream};
 
@@ -82,7 +84,18 @@ pub struct LinkConnector {
     data: Arc<ClientConfig>,
     control: Arc<ClientConfig>,
     is_excluded: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
-    trust_anchors: Arc<[crate::TrustAnchor]>,
+    trust_anchors: Arc<[TrustAnchor]>,
+    /// One entry per dialed process.
+    peer_trust: Arc<Mutex<HashMap<Role, PeerTrust>>>,
+}
+
+/// What the certificate chain of a dialed process has shown.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PeerTrust {
+    /// The process's [`Credentials::list_trust_anchors`]. The connector trusts one of them.
+    Anchors(Vec<TrustAnchor>),
+    /// The connector trusts no CA of the process.
+    UnknownAuthority,
 }
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
@@ -115,12 +128,20 @@ impl LinkConnector {
             control: Arc::new(control_config),
             is_excluded: Arc::new(|_| false),
             trust_anchors: credentials.list_trust_anchors().into(),
+            peer_trust: Arc::default(),
         })
     }
 
     /// Returns the [`Credentials::list_trust_anchors`] of its credentials.
-    pub fn get_trust_anchors(&self) -> &[crate::TrustAnchor] {
+    pub fn get_trust_anchors(&self) -> &[TrustAnchor] {
         &self.trust_anchors
+    }
+
+    /// Returns the result of the last handshake in which this connector, or a clone, saw the
+    /// certificates of the process with `role`.
+    pub fn find_peer_trust(&self, role: Role) -> Option<PeerTrust> {
+        let peer_trust = self.peer_trust.lock().expect("not poisoned");
+        peer_trust.get(&role).cloned()
     }
 
     /// Returns a connector that opens no link to a node while `is_excluded` returns true for its ID.
@@ -174,12 +195,24 @@ impl LinkConnector {
         if self.is_excluded(role) {
             return Err(LinkError::Excluded);
         }
-        Link::from_handshake(async {
+        let result = Link::from_handshake(async {
             let stream = prepare_stream(TcpStream::connect(address).await?)?;
             let server_name = role.to_server_name();
             TlsStream::connect(Arc::clone(config), server_name, stream).await
         })
-        .await
+        .await;
+        let trust = match &result {
+            Ok(link) => {
+                let chain = link.stream.get_state().peer_certificates();
+                PeerTrust::Anchors(crate::credentials::list_chain_anchors(
+                    chain.unwrap_or_default(),
+                ))
+            }
+            Err(LinkError::Io(error)) if is_unknown_issuer(error) => PeerTrust::UnknownAuthority,
+            Err(_) => return result,
+        };
+        (self.peer_trust.lock().expect("not poisoned")).insert(role, trust);
+        result
     }
 }
 
@@ -294,6 +327,11 @@ impl From<io::Error> for LinkError {
             _ => Self::Io(error),
         }
     }
+}
+
+fn is_unknown_issuer(error: &io::Error) -> bool {
+    let expected = rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer);
+    error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&expected)
 }
 
 fn prepare_stream(stream: TcpStream) -> io::Result<TcpStream> {

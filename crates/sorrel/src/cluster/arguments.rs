@@ -211,8 +211,9 @@ pub struct CreateArguments {
 #[derive(Debug, Args)]
 pub struct MetricsArgument {
     /// The local IP address on which each process serves /metrics and /health, at PORT + 1
-    #[arg(long = "metrics-ip", value_name = "IP", default_value = "127.0.0.1")]
-    pub(super) ip: IpAddr,
+    /// [default: the wildcard address that the existing processes use, or else 127.0.0.1]
+    #[arg(long = "metrics-ip", value_name = "IP")]
+    pub(super) ip: Option<IpAddr>,
 }
 
 /// The arguments of `sorrel cluster status`.

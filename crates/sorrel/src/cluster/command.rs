@@ -3,22 +3,28 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
+use sorrel_control::OperatorError;
+use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit, run_main_future};
 use sorrel_relay::ControlConfig;
 use sorrel_relay::map::NodeState;
 
 use super::arguments::*;
-use super::diagnosis::{check_directory, list_warnings, warn_of_placement};
+use super::diagnosis::{
+    check_directory, check_other_changes, compare_directory, list_warnings, query_own_cluster,
+    warn_of_placement,
+};
 use super::endpoint::{self, Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
 use super::provisioning::{Shape, build_size_settings};
 use super::record::build_next_setting;
+use super::root_rotation::RootStep;
 use super::{
     ClusterOptions, ClusterStatus, LocalCluster, ProcessId, gateways, membership, root_rotation,
     rotation,
@@ -26,6 +32,8 @@ use super::{
 use crate::output::{print_line, print_note};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
+
+const DEFAULT_METRICS_IP: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 const START_NODES: &str =
     "copy each node-N to its machine and run `sorrel node --config node-N/config.toml` there";
@@ -39,7 +47,7 @@ impl ClusterCommand {
             .enable_all()
             .build()?;
         raise_open_file_limit()?;
-        runtime.block_on(async {
+        run_main_future(runtime, async {
             match self {
                 Self::Up(arguments) => run_cluster(arguments).await,
                 Self::Create(arguments) => create_cluster(arguments),
@@ -111,8 +119,9 @@ fn create_cluster(arguments: CreateArguments) -> Result<()> {
         "{directory:?} already holds a cluster"
     );
     endpoint::check_new_zones(&[], &arguments.nodes)?;
-    let nodes = build_endpoints(&arguments.nodes, &arguments.metrics);
-    let gateways = build_endpoints(&arguments.gateways, &arguments.metrics);
+    let metrics_ip = arguments.metrics.ip.unwrap_or(DEFAULT_METRICS_IP);
+    let nodes = build_endpoints(&arguments.nodes, metrics_ip);
+    let gateways = build_endpoints(&arguments.gateways, metrics_ip);
     let shape = Shape {
         replica_count: arguments.replicas,
         shard_count: arguments.shards,
@@ -216,7 +225,8 @@ async fn print_status(arguments: StatusArguments) -> Result<()> {
 async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
     endpoint::check_new_zones(&layout.summary.nodes, &arguments.nodes)?;
-    let endpoints = build_endpoints(&arguments.nodes, &arguments.metrics);
+    let metrics_ip = select_metrics_ip(&arguments.metrics, &layout, layout.list_node_ids());
+    let endpoints = build_endpoints(&arguments.nodes, metrics_ip);
     for member in membership::add_nodes(&mut layout, &endpoints).await? {
         print_line(
             layout
@@ -233,7 +243,8 @@ async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
 
 async fn add_gateways(arguments: AddGatewayArguments) -> Result<()> {
     let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
-    let endpoints = build_endpoints(&arguments.gateways, &arguments.metrics);
+    let metrics_ip = select_metrics_ip(&arguments.metrics, &layout, layout.list_gateway_ids());
+    let endpoints = build_endpoints(&arguments.gateways, metrics_ip);
     for id in layout.create_gateways(&endpoints)? {
         print_note(format_args!("wrote {:?}", layout.get_process_directory(id)));
     }
@@ -247,7 +258,8 @@ async fn add_gateways(arguments: AddGatewayArguments) -> Result<()> {
 
 async fn add_notifier(arguments: AddNotifierArguments) -> Result<()> {
     let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
-    let endpoint = arguments.notifier.to_endpoint(arguments.metrics.ip);
+    let metrics_ip = select_metrics_ip(&arguments.metrics, &layout, layout.list_gateway_ids());
+    let endpoint = arguments.notifier.to_endpoint(metrics_ip);
     layout.create_notifier(&endpoint, &arguments.push_origins)?;
     let setting = &mut layout.summary.record.notifier_address;
     *setting = build_next_setting(setting, &[endpoint.address])?;
@@ -273,7 +285,8 @@ async fn remove_gateways(arguments: RemoveGatewayArguments) -> Result<()> {
 /// It writes no process's settings, so it also works on a directory that `refresh` has yet to update.
 async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
-    let (record, _) = layout.sync_record().await?;
+    layout.check_root_start_is_complete()?;
+    let (record, _) = (layout.exchange_record(&query_own_cluster(&layout).await?)).await?;
     layout.summary.record.public_address =
         build_next_setting(&record.public_address, &arguments.addresses)?;
     layout.summary.url.gateways = arguments.addresses;
@@ -285,13 +298,21 @@ async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
 
 async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&directory.path).await?;
-    let map = layout.build_operator()?.fetch_map().await;
-    layout.refresh_summary(&*map.map_err(membership::explain_error)?)?;
+    layout.check_root_start_is_complete()?;
+    let status = query_own_cluster(&layout).await?;
+    let map = status.map.as_ref().ok_or(OperatorError::NoAnswer);
+    layout.refresh_summary(map.map_err(membership::explain_error)?)?;
     layout.refresh_record().await?;
-    check_directory(&layout).await?;
+    // The summary now lists the processes that were added after the backup.
+    let is_root_finished = layout.compare_root_keys(&status)?.is_some();
+    check_other_changes(&layout, &status).await?;
     let secrets = layout.load_shared_secrets()?;
     // Without a running gateway, nothing would show that all their files are outdated.
     gateways::confirm_tokens(&layout, &secrets.access_tokens).await?;
+    if is_root_finished {
+        layout.remove_old_authority()?;
+    }
+    layout.update_root_files()?;
     layout.save_shared_secrets(&secrets)?;
     if let Some(address) = &layout.summary.notifier_address {
         let address = endpoint::format_address(address);
@@ -349,9 +370,13 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<()> {
 }
 
 async fn rotate_root(arguments: RotateRootArguments) -> Result<()> {
-    let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
+    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    if !matches!(arguments.step, RootStep::Start) {
+        layout.check_root_start_is_complete()?;
+    }
+    let status = compare_directory(&layout).await?;
     let path = (arguments.root_key_file).unwrap_or_else(|| layout.get_root_key_file());
-    print_note(root_rotation::rotate_root(&mut layout, arguments.step, &path).await?);
+    print_note(root_rotation::rotate_root(&mut layout, &status, arguments.step, &path).await?);
     print_line(layout.get_url())
 }
 
@@ -362,7 +387,16 @@ async fn load_current_layout(directory: &DirectoryArgument) -> Result<(Layout, F
     Ok((layout, lock))
 }
 
-fn build_endpoints(locations: &[Location], metrics: &MetricsArgument) -> Vec<Endpoint> {
+/// Inherits only a wildcard from the first of `ids`, since any other address belongs to its machine.
+fn select_metrics_ip(argument: &MetricsArgument, layout: &Layout, ids: Vec<ProcessId>) -> IpAddr {
+    let addresses = ids
+        .into_iter()
+        .find_map(|id| layout.load_addresses(id).ok());
+    let existing_ip = addresses.map(|addresses| addresses.metrics.ip());
+    (argument.ip.or(existing_ip.filter(IpAddr::is_unspecified))).unwrap_or(DEFAULT_METRICS_IP)
+}
+
+fn build_endpoints(locations: &[Location], metrics_ip: IpAddr) -> Vec<Endpoint> {
     let locations = locations.iter();
-    (locations.map(|location| location.to_endpoint(metrics.ip))).collect()
+    (locations.map(|location| location.to_endpoint(metrics_ip))).collect()
 }

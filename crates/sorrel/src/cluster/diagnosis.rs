@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use sorrel_control::check_fixed_settings;
+use sorrel_control::{OperatorError, check_fixed_settings};
 use sorrel_net::AccessToken;
 use sorrel_net::config::load_toml;
 use sorrel_relay::NodeConfig;
@@ -18,14 +18,31 @@ use crate::output::print_note;
 /// Fails if the cluster has changes that the directory lacks, as a restored backup does. Files that
 /// are written from it would reuse IDs, and bring back revoked keys and tokens.
 pub(super) async fn check_directory(layout: &Layout) -> Result<()> {
-    let status = layout.build_operator()?.query_status().await;
+    layout.check_root_start_is_complete()?;
+    compare_directory(layout).await.map(drop)
+}
+
+/// Like [`check_directory`], but accepts an interrupted `rotate-root start`.
+pub(super) async fn compare_directory(layout: &Layout) -> Result<ClusterStatus> {
+    let status = query_own_cluster(layout).await?;
     if status.map.is_none() {
         print_note("warning: no node answers, so the directory was not compared with the cluster");
     }
-    match find_staleness(layout, &status).await? {
-        Some(message) => bail!(message),
-        None => Ok(()),
+    check_staleness(layout, &status).await?;
+    Ok(status)
+}
+
+/// Returns the status, unless the nodes run with keys that the directory lacks and cannot get.
+pub(super) async fn query_own_cluster(layout: &Layout) -> Result<ClusterStatus> {
+    let operator = layout.build_operator()?;
+    let status = operator.query_status().await;
+    if status.map.is_none()
+        && let error @ OperatorError::UnknownAuthority(_) = operator.explain_silence()
+    {
+        bail!(error);
     }
+    layout.compare_root_keys(&status)?;
+    Ok(status)
 }
 
 /// Returns what needs an operator's attention, besides the status's own problems.
@@ -33,9 +50,14 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
     let Some(map) = &status.map else {
         return Vec::new();
     };
-    let staleness = find_staleness(layout, status).await;
-    let staleness = staleness.unwrap_or_else(|error| Some(format!("{error:#}")));
-    let mut warnings = Vec::from_iter(staleness);
+    let staleness = check_staleness(layout, status).await.err();
+    let mut warnings = Vec::from_iter(staleness.map(|error| format!("{error:#}")));
+    if (layout.load_authority()).is_ok_and(|authority| authority.has_predecessor()) {
+        warnings.push(
+            "the keys from before `rotate-root start` stay valid until its `finish` and `verify`"
+                .to_owned(),
+        );
+    }
     warnings.extend(list_key_warnings(layout));
     warnings.extend(find_fixed_setting_warning(layout, map));
     warnings.extend(find_shard_shortage(layout));
@@ -177,8 +199,16 @@ pub(super) fn find_zone_warning(
     })
 }
 
-/// Also gives the directory's record to the nodes that have missed it.
-async fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+async fn check_staleness(layout: &Layout, status: &ClusterStatus) -> Result<()> {
+    if let Some(name) = layout.compare_root_keys(status)? {
+        let change = format!("it lacks the `rotate-root finish` that {name} has");
+        bail!(describe_staleness(layout, &change));
+    }
+    check_other_changes(layout, status).await
+}
+
+/// Compares all but the root keys. Also gives the directory's record to the nodes that have missed it.
+pub(super) async fn check_other_changes(layout: &Layout, status: &ClusterStatus) -> Result<()> {
     let (record, _) = layout.exchange_record(status).await?;
     let secrets = layout.load_shared_secrets()?;
     let has_current_url = secrets
@@ -190,13 +220,18 @@ async fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Optio
             (!has_current_url).then(|| "a gateway-N has revoked the token of its URL".to_owned())
         })
         .or_else(|| layout.find_record_change(&record));
-    Ok(change.map(|change| {
-        format!(
-            "{:?} is older than the cluster: {change}; use the current copy, or copy each node-N \
-             and gateway-N back from its machine and run `sorrel cluster refresh`",
-            layout.get_directory()
-        )
-    }))
+    match change {
+        Some(change) => bail!(describe_staleness(layout, &change)),
+        None => Ok(()),
+    }
+}
+
+fn describe_staleness(layout: &Layout, change: &str) -> String {
+    format!(
+        "{:?} is older than the cluster: {change}; use the current copy, or copy each node-N and \
+         gateway-N back from its machine and run `sorrel cluster refresh`",
+        layout.get_directory()
+    )
 }
 
 fn find_node_change(

@@ -22,6 +22,7 @@ mod process;
 mod progress;
 mod provisioning;
 mod record;
+mod root_files;
 mod root_rotation;
 mod rotation;
 mod shared_secrets;

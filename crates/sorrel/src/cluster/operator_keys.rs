@@ -23,6 +23,9 @@ pub(super) struct KeyFile {
     /// The key that `rotate-root` is replacing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_seed: Option<Secret>,
+    /// The root keys before that one, oldest first. Some URL may still have one of them as its root.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_seeds: Vec<Secret>,
 }
 
 impl KeyFile {
@@ -30,7 +33,20 @@ impl KeyFile {
         Self {
             seed: Secret::generate(),
             previous_seed,
+            earlier_seeds: Vec::new(),
         }
+    }
+
+    /// Generates a key, and keeps all earlier ones.
+    pub fn append_key(&mut self) {
+        let seed = std::mem::replace(&mut self.seed, Secret::generate());
+        self.earlier_seeds.extend(self.previous_seed.replace(seed));
+    }
+
+    /// Returns all keys, oldest first.
+    pub fn list_keys(&self) -> Vec<SigningKey> {
+        let seeds = (self.earlier_seeds.iter().chain(&self.previous_seed)).chain([&self.seed]);
+        seeds.map(|seed| SigningKey::from_seed(&seed.0)).collect()
     }
 
     pub fn derive_key(&self) -> SigningKey {

@@ -70,7 +70,8 @@ impl Layout {
             access_token: AccessToken::generate(),
             root_chain: Default::default(),
         };
-        url.sign_keys(None, &root_file.derive_key());
+        // A device whose URL lacks the chain takes the verifying key for the root.
+        url.sign_keys(Some(&signing_file.derive_key()), &root_file.derive_key());
         let mut layout = Self::new(directory, Summary::new(url, cluster.replication_factor));
         // New credentials would make existing data unreadable.
         for member in &cluster.nodes {

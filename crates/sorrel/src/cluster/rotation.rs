@@ -5,7 +5,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use sorrel_control::OUTDATED_KEY_PROBLEM;
 use sorrel_net::AccessToken;
@@ -57,9 +57,7 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
             if tokens.len() < 2 {
                 tokens.push(AccessToken::generate());
             }
-            layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", &tokens)?;
-            layout.summary.url.access_token = tokens.pop().context("access_tokens is empty")?;
-            layout.save_summary()?;
+            save_tokens(layout, tokens)?;
             Ok(format!(
                 "{RELOAD_GATEWAYS}, give devices the new URL, then run `sorrel cluster \
                  rotate-token finish`"
@@ -97,17 +95,32 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
     }
 }
 
+/// Gives the gateways `tokens`, and then the URL the last of them.
+pub(super) fn save_tokens(layout: &mut Layout, mut tokens: Vec<AccessToken>) -> Result<()> {
+    layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", &tokens)?;
+    layout.summary.url.access_token = tokens.pop().context("access_tokens is empty")?;
+    layout.save_summary()
+}
+
 /// Returns what the operator does next.
 pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String> {
     let mut secrets = layout.load_shared_secrets()?;
     let keys = &mut secrets.relay_keys;
     let newest_key = keys.last().context("relay_keys is empty")?.clone();
+    let is_exposed = Some(newest_key.key_epoch) <= layout.summary.exposed_key_epoch;
+    if is_exposed && keys.len() > 1 && !matches!(step, KeyStep::Start) {
+        bail!(
+            "key_epoch={} precedes the last root rotation, so it may have leaked; repeat `sorrel \
+             cluster rotate-key start`",
+            newest_key.key_epoch
+        );
+    }
     match step {
         KeyStep::Start => {
             if keys.len() > 1 && is_key_outdated(layout, newest_key.key_epoch).await? {
                 keys.retain(|key| key.key_epoch == secrets.announced_key_epoch);
             }
-            if keys.len() < 2 {
+            if keys.len() < 2 || is_exposed {
                 keys.push(generate_relay_key(get_next_key_epoch(
                     newest_key.key_epoch,
                 )?));

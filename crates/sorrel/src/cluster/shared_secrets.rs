@@ -33,8 +33,16 @@ impl Layout {
         // Nodes delete a key only after the gateways have switched to the next one.
         let announced_key_epoch =
             (keys.map(|key| key.key_epoch)).fold(oldest_key.key_epoch, u32::max);
+        let mut access_tokens = self.select_latest_tokens(&configs)?;
+        let url_token = &self.get_url().access_token;
+        // The files were copied back from machines that had yet to get the token of a root rotation.
+        if (access_tokens.last())
+            .is_some_and(|token| token != url_token && self.summary.is_token_exposed(token))
+        {
+            access_tokens.push(url_token.clone());
+        }
         Ok(SharedSecrets {
-            access_tokens: self.select_latest_tokens(&configs)?,
+            access_tokens,
             relay_keys,
             announced_key_epoch,
         })

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sorrel_control::DirectoryRecord;
-use sorrel_net::RelayUrl;
 use sorrel_net::relay_url::HostPort;
+use sorrel_net::{AccessToken, RelayUrl};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::map::ClusterMap;
 use sorrel_wire::frame::NodeId;
@@ -27,6 +27,12 @@ pub(super) struct Summary {
     /// They tell a gateway that has missed a rotation from a directory that has.
     #[serde(default)]
     pub revoked_token_digests: Vec<String>,
+    /// The access tokens at the last `rotate-root start`. No later URL may have one of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed_token_digests: Vec<String>,
+    /// The newest relay key at the last `rotate-root start`. No `rotate-key` may end with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposed_key_epoch: Option<u32>,
     /// The certificates of removed gateways, until `rotate-token verify` revokes them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_certificate_digests: BTreeSet<String>,
@@ -60,6 +66,8 @@ impl Summary {
             removed_node_ids: Vec::new(),
             removed_gateway_ids: Vec::new(),
             revoked_token_digests: Vec::new(),
+            exposed_token_digests: Vec::new(),
+            exposed_key_epoch: None,
             removed_certificate_digests: BTreeSet::new(),
             record: DirectoryRecord::default(),
             notifier_address: None,
@@ -78,6 +86,10 @@ impl Summary {
         let gateway_ids = self.gateways.iter().map(|gateway| &gateway.gateway_id);
         let last_id = gateway_ids.chain(&self.removed_gateway_ids).max();
         last_id.map_or(0, |id| id + 1)
+    }
+
+    pub fn is_token_exposed(&self, token: &AccessToken) -> bool {
+        self.exposed_token_digests.contains(&token.compute_digest())
     }
 
     pub fn has_gateway(&self, gateway_id: u32) -> bool {

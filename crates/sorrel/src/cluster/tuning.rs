@@ -11,6 +11,7 @@ use sorrel_net::duration::parse_duration;
 use sorrel_wire::CELL_BYTES;
 
 use super::arguments::DirectoryArgument;
+use super::diagnosis::query_own_cluster;
 use super::layout::Layout;
 use super::record::compute_next_revision;
 use crate::output::{print_line, print_note};
@@ -42,7 +43,13 @@ pub struct TuneArguments {
 
 pub(super) async fn tune_cluster(arguments: TuneArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
-    let previous = layout.sync_record().await?.0.tuning;
+    let status = query_own_cluster(&layout).await?;
+    // Any later command would give saved settings to the nodes.
+    ensure!(
+        status.map.is_some(),
+        "no node answers, so nothing was changed; start the nodes and repeat the command"
+    );
+    let previous = layout.exchange_record(&status).await?.0.tuning;
     let mut tuning = arguments.apply_to(previous)?;
     if tuning != previous {
         tuning.revision = compute_next_revision(previous.revision)?;
@@ -63,9 +70,11 @@ pub(super) async fn tune_cluster(arguments: TuneArguments) -> Result<()> {
             .unwrap_or_default()
             .as_secs()
     ))?;
+    let mut members = status.nodes.iter().filter(|node| !node.is_lost);
     ensure!(
-        node_ids.is_empty() || node_ids.len() < layout.get_node_count(),
-        "no node has stored these settings; start the nodes and repeat the command"
+        node_ids.is_empty() || members.any(|node| !node_ids.contains(&node.member.node_id.0)),
+        "no node has stored these settings, but the directory has, and its next command applies them; \
+         `sorrel cluster tune --reset` undoes them"
     );
     if !node_ids.is_empty() {
         print_note(format_args!(

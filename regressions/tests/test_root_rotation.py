@@ -1,0 +1,255 @@
+"""`rotate-root` after a leak of the operator's directory, beside the other procedures."""
+
+import shutil
+import signal
+import tomllib
+
+import pytest
+from conftest import find_release
+from harness.cluster import PORT, Cluster
+from harness.devices import Device, create_group
+from harness.isolation import run_ip_commands
+from harness.operator import copy_directory, read_files, replace_token, restore_backup, truncate_url
+from harness.processes import SORREL, require, require_condition, wait_until
+
+
+def restart_processes(cluster):
+    cluster.restart_nodes(*cluster.nodes)
+    names = [name for name in cluster.processes if name not in cluster.nodes]
+    cluster.stop_processes(*names, signal_number=signal.SIGTERM)
+    cluster.start_processes(*names)
+    cluster.wait_until_healthy()
+
+
+def run_step(cluster, command, step):
+    """Repeats the step while a report of a stopped gateway makes it fail."""
+    require_condition(
+        lambda: cluster.run_command(command, step, check=False).returncode == 0,
+        f"`{command} {step}` failed",
+    )
+
+
+def complete_root_rotation(cluster):
+    for step in ("finish", "verify"):
+        restart_processes(cluster)
+        run_step(cluster, "rotate-root", step)
+
+
+def test_outdated_backup_does_not_destroy_the_offline_root_key(root, has_trigger):
+    """The trigger is `rotate-root start` in a backup from before the last rotation."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    key_file = shutil.move(cluster.directory / "operator/root-key.toml", root / "offline.toml")
+    start_arguments = ["rotate-root", "start", "--root-key", key_file]
+    current_directory, backup = (
+        cluster.directory,
+        copy_directory(cluster.directory, root / "backup"),
+    )
+    cluster.url = cluster.run_command(*start_arguments).stdout
+    complete_root_rotation(cluster)
+    [phone] = create_group(cluster, "phone")
+
+    if has_trigger:
+        cluster.directory = backup
+        files = read_files(backup), key_file.read_bytes()
+        for arguments in (
+            start_arguments,
+            ["rotate-root", "verify"],
+            ["set-public-address", "a:1"],
+        ):
+            result = cluster.run_command(*arguments, check=False)
+            assert result.returncode and "another certificate authority" in result.stderr
+        # Without a node, only the key file shows that the directory is outdated.
+        cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
+        result = cluster.run_command(*start_arguments, check=False)
+        assert result.returncode and "has a later root key" in result.stderr
+        assert (read_files(backup), key_file.read_bytes()) == files
+        cluster.directory = current_directory
+
+    result = cluster.run_command(*start_arguments, check=False)
+    assert result.returncode == 0, result.stderr
+    assert phone.run_command("set-relay", "--relay", result.stdout, check=False).returncode == 0
+
+
+def test_root_rotation_replaces_the_token_of_an_open_token_rotation(root, has_trigger):
+    """The trigger is a `rotate-token start` that precedes the leak."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    if has_trigger:
+        cluster.run_command("rotate-token", "start")
+        cluster.reload_gateways()
+    leaked_config = tomllib.loads((cluster.directory / "gateway-0/config.toml").read_text())
+
+    cluster.url = new_url = cluster.run_command("rotate-root", "start").stdout
+    complete_root_rotation(cluster)
+    create_group(cluster, "phone")
+
+    for index, token in enumerate(leaked_config["access_tokens"]):
+        cluster.url = replace_token(new_url, token)
+        device = Device(cluster, f"leaked-token-{index}")
+        device.create_identity("create")
+        assert not device.try_send(b"note", 10), f"access_tokens[{index}] is still accepted"
+
+
+def test_node_that_is_added_after_a_restore_refuses_the_replaced_authority(root, has_trigger):
+    """The trigger is the backup that `start` asks for. The control restores one from after `verify`."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    leaked_directory = copy_directory(cluster.directory, root / "leaked")
+    cluster.run_command("rotate-root", "start")
+    early_backup = copy_directory(cluster.directory, root / "early-backup")
+    complete_root_rotation(cluster)
+    backup = early_backup if has_trigger else copy_directory(cluster.directory, root / "backup")
+
+    result = restore_backup(cluster, backup)
+    assert result.returncode == 0, result.stderr
+    [name] = cluster.add_nodes("a")
+    cluster.start_processes(name)
+    cluster.wait_until_healthy()
+
+    # The leaked directory lists only the founders, so it gets the address of the new node.
+    with open(leaked_directory / "cluster.toml", "a") as file:
+        address = f"{cluster.network.get_address(name)}:{PORT}"
+        file.write(f'\n[[nodes]]\nnode_id = 3\naddress = "{address}"\nzone = "a"\n')
+    cluster.directory = leaked_directory
+    assert not cluster.list_node_values("cell_count"), "the leaked operator certificate works"
+
+
+def test_refresh_during_a_root_rotation_keeps_the_new_url_working(root, has_trigger, timeout_s):
+    """The trigger is a backup from before `rotate-root start`."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    early_backup = copy_directory(cluster.directory, root / "early-backup")
+    new_url = cluster.run_command("rotate-root", "start").stdout
+    backup = early_backup if has_trigger else copy_directory(cluster.directory, root / "backup")
+    restart_processes(cluster)
+    phone.run_command("set-relay", "--relay", new_url)
+    require(phone.try_send(b"before the restore", timeout_s), "the new URL does not work")
+
+    # The gateway restarts from the restored directory, as after a copy of its config.toml.
+    result = restore_backup(cluster, backup)
+    require(has_trigger or result.returncode == 0, result.stderr)
+    cluster.stop_processes("gateway-0", signal_number=signal.SIGTERM)
+    cluster.start_processes("gateway-0")
+    cluster.wait_until_healthy()
+
+    assert phone.try_send(b"after the restore", timeout_s)
+    assert result.returncode or result.stdout == new_url
+
+
+def test_restore_before_any_deployment_keeps_the_new_token(root):
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    backup = copy_directory(cluster.directory, root / "backup")
+    machine_directory, cluster.directory = cluster.directory, backup
+    new_url = cluster.run_command("rotate-root", "start").stdout
+    cluster.directory = machine_directory
+
+    assert restore_backup(cluster, backup).stdout == new_url
+
+
+def test_root_rotation_completes_if_only_gateways_reach_the_notifier(root, has_trigger, timeout_s):
+    """The trigger is the firewall of docs/notifier.md."""
+    cluster = Cluster(root, options=["--shards", 8])
+    address = cluster.network.add_host("notifier")
+    cluster.run_command("add-notifier", f"{address}:{PORT}", "--push-origin=https://push.example")
+    cluster.start_processes("notifier")
+    cluster.start_all()
+    if has_trigger:
+        run_ip_commands(f"rule add iif lo to {address} prohibit")
+
+    cluster.run_command("rotate-root", "start")
+    restart_processes(cluster)
+    run_step(cluster, "rotate-root", "finish")
+    cluster.restart_nodes(*cluster.nodes)
+    cluster.stop_processes("gateway-0", signal_number=signal.SIGTERM)
+    cluster.start_processes("gateway-0")
+    assert wait_until(
+        lambda: (
+            "notifier still trusts"
+            in cluster.run_command("rotate-root", "verify", check=False).stderr
+        ),
+        timeout_s,
+    )
+    restart_processes(cluster)
+    require_condition(
+        lambda: cluster.get_metric("gateway-0", "notifier_links"),
+        "the gateway has no notifier link",
+    )
+
+    assert wait_until(
+        lambda: cluster.run_command("rotate-root", "verify", check=False).returncode == 0, timeout_s
+    )
+
+
+def test_device_with_a_url_without_root_keys_follows_a_root_rotation(root, has_trigger):
+    """The trigger is a URL that ends after its token, which docs/protocol/wire.md allows."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    [laptop] = create_group(cluster, "laptop")
+    if has_trigger:
+        cluster.url = truncate_url(cluster.url)
+    phone = laptop.add_device("phone")
+
+    new_url = cluster.run_command("rotate-root", "start").stdout
+
+    result = phone.run_command("set-relay", "--relay", new_url, check=False)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.known_issue("35.3")
+def test_device_with_a_url_without_root_keys_follows_a_relay_of_0_4_0(root, has_trigger):
+    """The trigger is the same, for a relay whose chain does not begin with its verifying key."""
+    cluster = Cluster(root, options=["--shards", 8], program=find_release("0.4.0"))
+    cluster.program = SORREL
+    if has_trigger:
+        cluster.url = truncate_url(cluster.url)
+    phone = Device(cluster, "phone")
+    phone.create_identity("create")
+
+    new_url = cluster.run_command("rotate-root", "start").stdout
+
+    assert phone.run_command("set-relay", "--relay", new_url, check=False).returncode == 0
+
+
+def test_root_rotation_continues_in_a_restored_directory(root, has_trigger, timeout_s):
+    """The trigger is a restore while one node still has its old certificate."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    old_files = copy_directory(cluster.directory / "node-2", root / "node-2-machine")
+    cluster.run_command("rotate-root", "start")
+    backup = copy_directory(cluster.directory, root / "backup")
+    cluster.restart_nodes("node-0", "node-1")
+    cluster.stop_processes("gateway-0", signal_number=signal.SIGTERM)
+    cluster.start_processes("gateway-0")
+    if has_trigger:
+        # This is what the machine of node-2 has, and what the restore copies back.
+        copy_directory(old_files, cluster.directory / "node-2")
+    current_directory = cluster.directory
+    result = restore_backup(cluster, backup)
+    require(result.returncode == 0, result.stderr)
+
+    cluster.run_command("rotate-root", "start")
+    # The processes continue in their own directories, and get the files that `start` names.
+    for name in cluster.nodes:
+        path = f"{name}/credentials/tls.pem"
+        shutil.copy(backup / path, current_directory / path)
+    cluster.directory = current_directory
+    restart_processes(cluster)
+    cluster.directory = backup
+
+    assert wait_until(
+        lambda: cluster.run_command("rotate-root", "finish", check=False).returncode == 0, timeout_s
+    ), cluster.run_command("rotate-root", "finish", check=False).stderr
+
+
+def test_root_rotation_writes_the_new_key_to_the_target_of_a_link(root, has_trigger):
+    """The trigger is a symbolic link from the directory to the key's removable volume."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    default_file = cluster.directory / "operator/root-key.toml"
+    key_file = shutil.move(default_file, root / "offline.toml")
+    previous_text = key_file.read_text()
+    if has_trigger:
+        default_file.symlink_to(key_file)
+    options = [] if has_trigger else ["--root-key", key_file]
+
+    result = cluster.run_command("rotate-root", "start", *options, check=False)
+
+    assert default_file.is_symlink() or not default_file.exists(), (
+        "the root key is in the directory"
+    )
+    assert result.returncode or key_file.read_text() != previous_text
