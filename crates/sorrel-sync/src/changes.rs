@@ -313,8 +313,12 @@ impl Changes {
             let member_count = roster.iterate_members().count();
             let is_redundant = match &queued.change {
                 Change::Add {
-                    public_identity, ..
-                } => roster.is_member(public_identity.derive_device_id()),
+                    public_identity,
+                    may_change_roster,
+                } => roster.iterate_members().any(|(_, member)| {
+                    member.public_identity == *public_identity
+                        && member.may_change_roster == *may_change_roster
+                }),
                 Change::Remove(target) => !roster.is_member(*target),
                 _ => false,
             };
@@ -326,6 +330,11 @@ impl Changes {
                 .is_some_and(|listing| listing.member.may_change_roster);
             let verdict = match &queued.change {
                 _ if queued.is_stale => Some(Err(Rejection::Restored)),
+                Change::Add {
+                    public_identity, ..
+                } if roster.is_member(public_identity.derive_device_id()) => {
+                    Some(Err(Rejection::RightMismatch))
+                }
                 Change::Add {
                     public_identity, ..
                 } if roster

@@ -115,6 +115,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         HasDeletions,
         DeletionQueue,
         PackedSeqs,
+        Quarantine,
     ]
 };
 
@@ -152,6 +153,7 @@ const ALL_TABLES: &[Table] = {
         PackedRecords,
         FirstBlobIndex,
         LaterRequest,
+        QuarantinedDeletion,
     ]
 };
 
@@ -193,6 +195,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::PrefixReleases => {
             Fixtures::assert_samples::<ByDevice<delivery::evictions::PrefixRelease>>
         }
+        Singleton::Quarantine => assert_tagged_samples::<delivery::quarantine::StoredQuarantine>,
         Singleton::DeletionQueue => {
             assert_tagged_samples::<delivery::deletion_queue::StoredDeletionQueue>
         }
@@ -300,6 +303,9 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
         Table::DeletionQueue | Table::LaterRequest => {
             Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>
+        }
+        Table::QuarantinedDeletion => {
+            Fixtures::assert_samples::<delivery::quarantine::QuarantinedDeletion>
         }
         Table::Version => Fixtures::assert_samples::<u32>,
         Table::Identities => Fixtures::assert_samples::<base::identities::Profile>,

@@ -102,7 +102,7 @@ fn classify_rejection(rejection: &Rejection) -> ErrorKind {
     match rejection {
         Rejection::MissingBlobs { .. } => ErrorKind::MissingBlobs,
         Rejection::ExclusiveBlobs { .. } => ErrorKind::ExclusiveBlobs,
-        Rejection::LinkCodeUsed => ErrorKind::LinkCodeUsed,
+        Rejection::LinkCodeUsed | Rejection::RightMismatch => ErrorKind::LinkCodeUsed,
         Rejection::Removed => ErrorKind::Removed,
         Rejection::GroupFull
         | Rejection::DeviceWasRemoved

@@ -25,6 +25,7 @@ mod low_memory;
 mod order_across_ids;
 mod redeposits;
 mod removals;
+mod removed_deleters;
 mod repair;
 mod restores;
 mod rewinds;

@@ -211,6 +211,12 @@ pub enum Rejection {
     /// Another member has removed this device.
     #[error("this device was removed from its group")]
     Removed,
+
+    /// An addition cannot change the right of a member.
+    #[error(
+        "the device is already a member, and its right to change the roster differs from the requested one; remove it, and link it again from an empty directory"
+    )]
+    RightMismatch,
 }
 
 fn describe_missing_blobs(missing_count: u64) -> String {

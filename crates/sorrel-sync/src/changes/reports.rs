@@ -55,8 +55,9 @@ impl Changes {
         *self.unreported = kept;
         let rejected = taken.into_iter().map(|(_, rejected)| rejected);
         rejected
-            .filter(|RejectedChange { change, .. }| {
-                roster.is_member(change.device_id) != change.is_addition
+            .filter(|RejectedChange { change, rejection }| match rejection {
+                Rejection::RightMismatch => roster.is_member(change.device_id),
+                _ => roster.is_member(change.device_id) != change.is_addition,
             })
             .collect()
     }

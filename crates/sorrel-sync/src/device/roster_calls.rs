@@ -13,7 +13,8 @@ use crate::transport::handover_slot::Handover;
 
 impl<S: Storage> Device<S> {
     /// Adds the device that shows `code`, which need not be online. It gets every blob that any member
-    /// still has. Without `may_change_roster` it can neither add nor remove devices.
+    /// still has. Without `may_change_roster` it can neither add nor remove devices. The change is rejected if the
+    /// device is already a member with the other right.
     pub fn add_device(
         &mut self,
         code: &LinkCode,

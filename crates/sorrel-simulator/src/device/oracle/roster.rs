@@ -79,6 +79,11 @@ impl RosterLog {
         requests.next().is_some()
     }
 
+    /// Iterates over the devices that have requested the removal of `device_id`.
+    pub fn iterate_remover_ids(&self, device_id: DeviceId) -> impl Iterator<Item = DeviceId> {
+        (self.iterate_requests(device_id, false)).map(|request| request.author_id)
+    }
+
     /// Returns whether another member had requested the removal of `device_id` by `time`.
     pub fn is_removal_requested_by_peer(&self, device_id: DeviceId, time: Duration) -> bool {
         let mut requests = self.iterate_requests(device_id, false);

@@ -26,6 +26,13 @@ pub enum Violation {
     UnrequestedDeletion { device: DeviceHandle, blob: BlobId },
     #[error("baseless erasure: {device:?} has erased {blob:?}, which no deletion lists")]
     BaselessErasure { device: DeviceHandle, blob: BlobId },
+    #[error(
+        "removed deleter: {device:?} has applied {deletion:?}, which was signed after its signer's removal"
+    )]
+    RemovedDeleter {
+        device: DeviceHandle,
+        deletion: BlobId,
+    },
     #[error("unerased blob: {device:?} has the bytes of {blob:?}, which is deleted")]
     UnerasedBlob { device: DeviceHandle, blob: BlobId },
     #[error("pruned retained blob: {device:?} has pruned {blob:?}, which is not deleted")]

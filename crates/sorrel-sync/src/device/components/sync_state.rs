@@ -84,8 +84,10 @@ impl Components {
             return Ok(Vec::from_iter(self.find_blocking_original()));
         };
         let completeness = &self.completeness;
-        let mut silent_ids =
-            (self.repair).list_silent_members(group, &mut self.history, database)?;
+        let mut silent_ids = match self.has_blocked_deletions() {
+            true => Vec::new(),
+            false => (self.repair).list_silent_members(group, &mut self.history, database)?,
+        };
         silent_ids.extend(group.iterate_peer_ids().filter(|&id| {
             !completeness.has_heads() && !self.peers.is_without_heads(id)
                 || completeness.awaits_answer(id, group, &self.peers)

@@ -57,3 +57,20 @@ fn rejects_the_pruning_of_a_retained_blob() {
         Err(Violation::PrunedRetainedBlob { .. })
     ));
 }
+
+#[test]
+fn rejects_a_deletion_that_was_signed_after_the_removal_of_its_signer() {
+    let (mut simulation, [author, recipient]) = send_to_dormant_device();
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_until_converged();
+    simulation.set_presence(recipient, Presence::Asleep);
+    simulation.force_removal(author, recipient);
+    simulation.set_presence(recipient, Presence::Offline);
+
+    simulation.delete_blobs(recipient, &[BlobId(0)]);
+
+    let oracle = &simulation.oracle;
+    let deletion = oracle.blobs[0].deletions[0];
+    oracle.check_deleter(recipient, deletion).unwrap();
+    assert_violation!(oracle.check_deleter(author, deletion), RemovedDeleter);
+}

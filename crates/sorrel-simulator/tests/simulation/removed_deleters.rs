@@ -1,0 +1,128 @@
+//! A deletion erases only if its author was a member when the group got it.
+
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, FaultRates, LinkProperties, MINUTE, Presence, SECOND, Simulation,
+};
+use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
+
+use crate::{send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge};
+
+/// Returns a phone, a stolen device and a laptop, which all have the phone's blobs.
+fn create_family(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(seed);
+    let devices: [_; 3] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, devices[0], 3);
+    simulation.run_until_converged();
+    (simulation, devices, blobs)
+}
+
+fn count_stored_blobs(simulation: &mut Simulation, device: DeviceHandle) -> usize {
+    let entries = simulation.read_stored_inbox(device).into_iter();
+    (entries.filter(|entry| matches!(entry.content, InboxContent::Blob { .. }))).count()
+}
+
+#[test]
+fn erases_nothing_after_the_relay_has_lost_the_removal() {
+    let (mut simulation, [phone, stolen, laptop], blobs) = create_family(1);
+    simulation.set_presences(&[stolen, laptop], Presence::Asleep);
+    simulation.force_removal(phone, stolen);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+
+    simulation.set_presence(stolen, Presence::Offline);
+    simulation.delete_blobs(stolen, &blobs);
+    simulation.set_presences(&[stolen, laptop], Presence::Online);
+    simulation.run_sessions(DAY, 2);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(count_stored_blobs(&mut simulation, laptop), blobs.len());
+}
+
+#[test]
+fn erases_nothing_through_a_replica_without_the_seal() {
+    let mut arrival_count = 0;
+    for seed in 0..8 {
+        let (mut simulation, [phone, stolen, laptop], blobs) = create_family(seed);
+        simulation.set_presence(laptop, Presence::Asleep);
+        let link = LinkProperties {
+            latency: 2 * SECOND,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(stolen, link);
+        simulation.run_for(MINUTE);
+        simulation.set_fault_rates(FaultRates {
+            unsealed_replica: 1.0,
+            ..FaultRates::default()
+        });
+        simulation.force_removal(phone, stolen);
+
+        simulation.delete_blobs(stolen, &blobs);
+        simulation.run_for(10 * MINUTE);
+        arrival_count += simulation.count_stored_cells(laptop).data_cells;
+
+        wake_and_converge(&mut simulation);
+        assert_eq!(count_stored_blobs(&mut simulation, laptop), blobs.len());
+    }
+    assert!(arrival_count > 0);
+}
+
+#[test]
+fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
+    for is_departure in [false, true] {
+        let (mut simulation, [phone, deleter, laptop], blobs) = create_family(2);
+        simulation.set_presence(laptop, Presence::Asleep);
+        for blob in &blobs {
+            simulation.delete_blobs(deleter, &[*blob]);
+            let later = send_until_sent(&mut simulation, deleter, 1);
+            simulation.delete_blobs(deleter, &later);
+        }
+        simulation.run_for(MINUTE);
+        if is_departure {
+            simulation.set_presence(phone, Presence::Asleep);
+            let change_id = simulation.request_departure(deleter, true).unwrap();
+            assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
+        } else {
+            simulation.force_removal(phone, deleter);
+        }
+        simulation.set_presences(&[phone, deleter], Presence::Asleep);
+
+        simulation.set_presence(laptop, Presence::Online);
+        wait_until_synced(&mut simulation, laptop);
+
+        assert_eq!(count_stored_blobs(&mut simulation, laptop), 0);
+    }
+}
+
+#[test]
+fn deletion_during_a_recovery_delays_no_later_blob() {
+    let (mut simulation, [phone, tablet, laptop], blobs) = create_family(3);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.run_until(|s| matches!(s.get_sync_state(phone), SyncState::Waiting { .. }));
+
+    simulation.delete_blobs(phone, &blobs);
+    let later = simulation.send_blob(phone, b"later");
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(tablet).last(), Some(&later));
+    assert_eq!(simulation.get_blob_state(later), BlobState::Queued);
+    simulation.set_presence(laptop, Presence::Online);
+    wait_until_sent(&mut simulation, later);
+    simulation.run_until_converged();
+    assert_eq!(count_stored_blobs(&mut simulation, tablet), 1);
+}
+
+#[test]
+fn rejects_the_addition_of_a_member_with_the_other_right() {
+    for first_right in [false, true] {
+        let mut simulation = Simulation::from_seed(4);
+        let [phone] = simulation.create_group();
+        let (_, link_code) = simulation.link_device();
+
+        let change_ids = [first_right, !first_right, first_right]
+            .map(|right| (simulation.request_addition(phone, &link_code, right)).unwrap());
+
+        let results = change_ids.map(|id| simulation.wait_for_change(phone, id));
+        assert_eq!(results, [Ok(()), Err(Rejection::RightMismatch), Ok(())]);
+    }
+}

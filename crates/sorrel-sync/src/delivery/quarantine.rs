@@ -1,0 +1,198 @@
+//! The received deletions that have not taken effect, because their sender may have been removed.
+//!
+//! Their cells are acked, so they are stored. They are no part of the history, so no status names them, and no
+//! transfer or export has them. `device::components::deletion_checks` decides when one leaves.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::base::database::{Cached, Database, Direction, Key, PagedScan, Singleton, Table};
+use crate::base::encoding::Tagged;
+use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
+use crate::base::storage::StorageResult;
+use crate::history::{ArrivedRecord, StoredRecord};
+use crate::mailbox::reader::{Reader, Ticket};
+use crate::message::Attachment;
+
+#[derive(Default)]
+pub(crate) struct Quarantine {
+    stored: Cached<StoredQuarantine, Tagged>,
+    check: Option<SealCheck>,
+    /// The deletions of members from before the end of the drain have left. Later ones count as in flight.
+    pub is_backlog_checked: bool,
+}
+
+#[derive(Default, Encode, Decode)]
+#[cfg_attr(test, derive(Serialize, Deserialize))]
+pub(crate) struct StoredQuarantine {
+    #[n(0)]
+    next_index: u64,
+    /// Has the senders with an entry.
+    #[n(1)]
+    senders: BTreeMap<DeviceId, SenderState>,
+    /// The last epoch for which a member, or this device, has named all its records.
+    #[n(2)]
+    announced_epoch: u64,
+}
+
+#[derive(Clone, Copy, Default, Encode, Decode)]
+#[cfg_attr(test, derive(Serialize, Deserialize))]
+pub(crate) struct SenderState {
+    /// No entry is from the mailbox of a later epoch.
+    #[n(0)]
+    pub epoch: u64,
+    /// The relay may have lost the seals of that epoch before an entry was written.
+    #[n(1)]
+    pub follows_relay_loss: bool,
+}
+
+/// A value of [`Table::QuarantinedDeletion`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QuarantinedDeletion {
+    /// Counts the arrivals.
+    pub index: u64,
+    pub record: StoredRecord,
+    predecessor: Option<RecordId>,
+    attachment: Option<Attachment>,
+    payload: Bytes,
+}
+
+/// A token for the own mailbox. The relay confirms it only if that has no seal.
+struct SealCheck {
+    ticket: Ticket,
+    /// It was requested after the entries with a lower index had arrived.
+    end_index: u64,
+    follows_drain: bool,
+}
+
+impl Quarantine {
+    pub fn transfer_state(
+        &mut self,
+        database: &mut Database,
+        direction: Direction,
+    ) -> StorageResult {
+        (self.stored).transfer_state(database, Singleton::Quarantine, direction)
+    }
+
+    pub fn get_senders(&self) -> &BTreeMap<DeviceId, SenderState> {
+        &self.stored.senders
+    }
+
+    pub fn get_announced_epoch(&self) -> u64 {
+        self.stored.announced_epoch
+    }
+
+    pub fn record_announcement(&mut self, epoch: u64) {
+        if epoch > self.stored.announced_epoch {
+            self.stored.announced_epoch = epoch;
+        }
+    }
+
+    /// Stores a deletion that `sender` has written to the mailbox of `epoch`, or to an earlier one.
+    pub fn insert_deletion(
+        &mut self,
+        (record, payload): ArrivedRecord,
+        (sender, epoch): (DeviceId, u64),
+        database: &mut Database,
+    ) -> StorageResult {
+        let key = get_key(sender, record.id);
+        let known = database.get::<QuarantinedDeletion>(key)?;
+        // Of two copies, keep the one that does more: enter its stream, or tell the app.
+        let rank = |attachment| match attachment {
+            Some(Attachment::Listing) => 0,
+            Some(Attachment::Pruned) => 1,
+            None => 2,
+        };
+        if known.is_some_and(|known| rank(known.attachment) >= rank(record.attachment)) {
+            return Ok(());
+        }
+        let stored = &mut *self.stored;
+        let state = stored.senders.entry(sender).or_default();
+        state.epoch = state.epoch.max(epoch);
+        let deletion = QuarantinedDeletion {
+            index: stored.next_index,
+            predecessor: record.arrived_predecessor,
+            attachment: record.attachment,
+            record,
+            payload,
+        };
+        stored.next_index += 1;
+        database.put(key, &deletion)
+    }
+
+    /// Scans the entries of `sender`, in no useful order.
+    pub fn scan_deletions(sender: DeviceId) -> PagedScan<QuarantinedDeletion> {
+        PagedScan::with_prefix(get_prefix(sender))
+    }
+
+    /// Removes the deletion `id` of `sender`, and returns it as it has arrived.
+    pub fn take_deletion(
+        &mut self,
+        sender: DeviceId,
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<Option<ArrivedRecord>> {
+        let Some(deletion) = database.get::<QuarantinedDeletion>(get_key(sender, id))? else {
+            return Ok(None);
+        };
+        database.delete(get_key(sender, id))?;
+        if (database.scan_prefix::<QuarantinedDeletion>(get_prefix(sender), 1)?).is_empty() {
+            self.stored.senders.remove(&sender);
+        }
+        let record = StoredRecord {
+            arrived_predecessor: deletion.predecessor,
+            attachment: deletion.attachment,
+            ..deletion.record
+        };
+        Ok(Some((record, deletion.payload)))
+    }
+
+    /// Notes that the relay may have lost seals, before or after the arrival of the entries.
+    pub fn handle_relay_loss(&mut self) {
+        if (self.stored.senders.values()).any(|state| !state.follows_relay_loss) {
+            for state in self.stored.senders.values_mut() {
+                state.follows_relay_loss = true;
+            }
+        }
+    }
+
+    /// Requests a token for the entries so far, unless one is outstanding.
+    pub fn start_check(&mut self, follows_drain: bool, reader: &mut Reader) {
+        self.check.get_or_insert_with(|| SealCheck {
+            ticket: reader.request_token(),
+            end_index: self.stored.next_index,
+            follows_drain,
+        });
+    }
+
+    pub fn cancel_check(&mut self) {
+        (self.check, self.is_backlog_checked) = (None, false);
+    }
+
+    /// Notes that a drain is under way, whose deletions no earlier check covers.
+    pub fn handle_backlog(&mut self) {
+        self.is_backlog_checked = false;
+        if let Some(check) = &mut self.check {
+            check.follows_drain = false;
+        }
+    }
+
+    /// Once the token is confirmed, returns the index below which the entries have arrived before any seal.
+    pub fn poll_check(&mut self, reader: &Reader) -> Option<u64> {
+        let check = (self.check).take_if(|check| reader.is_confirmed(check.ticket))?;
+        self.is_backlog_checked |= check.follows_drain;
+        Some(check.end_index)
+    }
+}
+
+fn get_prefix(sender: DeviceId) -> Key {
+    Key::new(Table::QuarantinedDeletion).with_device(sender)
+}
+
+fn get_key(sender: DeviceId, id: RecordId) -> Key {
+    get_prefix(sender).with_bytes(&id.position.hash.0)
+}

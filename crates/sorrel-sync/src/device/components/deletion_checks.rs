@@ -1,0 +1,222 @@
+//! Lets a received deletion take effect only if its author was a member when the group got it.
+//!
+//! A cell in a mailbox does not prove that: a node that is cut off stores writes without knowing of the seal, and the
+//! relay can lose a seal. So a deletion waits in the [`Quarantine`] until the epoch is proven, and then:
+//!
+//! | Its sender is | It takes effect |
+//! |---|---|
+//! | a member | Once the relay has confirmed a later token, or the log is read past the epoch of its mailbox. |
+//! | no member | After the drain, if its author is a member, if another device has forwarded it, if the removal was not committed at its arrival, or if it precedes a head that a witness has acknowledged. Otherwise it is discarded. |
+//!
+//! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
+//! acknowledges one is a *witness* of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Components;
+use crate::base::identity::DeviceId;
+use crate::base::record::{Position, RecordId, RecordKind};
+use crate::base::storage::StorageResult;
+use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
+use crate::history::ArrivedRecord;
+use crate::transport::context::Context;
+
+/// Most deletions that enter the history at a time, which bounds their memory.
+const MAX_BATCH_COUNT: usize = 16;
+
+impl Components {
+    /// Moves the new deletions of `records`, a message from `sender` in the mailbox of `epoch` or an earlier one,
+    /// into the quarantine.
+    pub(super) fn quarantine_deletions(
+        &mut self,
+        records: &mut Vec<ArrivedRecord>,
+        (sender, epoch): (DeviceId, u64),
+        context: &mut Context,
+    ) -> StorageResult {
+        let is_deletion =
+            |(record, _): &mut ArrivedRecord| record.header.get_kind() == RecordKind::Deletion;
+        let database = &mut context.database;
+        for deletion in Vec::from_iter(records.extract_if(.., is_deletion)) {
+            match self.history.has_deletion(deletion.0.id, database)? {
+                true => records.push(deletion),
+                false => (self.quarantine).insert_deletion(deletion, (sender, epoch), database)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes a drain that the last commit has left unfinished.
+    pub(super) fn track_backlog(&mut self, context: &Context) {
+        if !self.has_read_cells(context) {
+            self.quarantine.handle_backlog();
+        }
+    }
+
+    /// Stores or discards the quarantined deletions whose check has ended.
+    pub(super) fn resolve_quarantine(&mut self, context: &mut Context) -> StorageResult {
+        let has_read_cells = self.has_read_cells(context);
+        if !self.is_epoch_proven() {
+            if self.completeness.has_noticed_loss() {
+                self.quarantine.handle_relay_loss();
+            }
+            self.quarantine.cancel_check();
+            return Ok(());
+        }
+        let end_index = self.quarantine.poll_check(&self.reader);
+        let (members, former_senders): (BTreeMap<_, SenderState>, _) =
+            (self.quarantine.get_senders().clone().into_iter())
+                .partition(|(id, _)| self.roster.is_member(*id));
+        for (sender, state) in members {
+            // The mailbox of an earlier epoch was sealed before the log was read to its end.
+            if Some(state.epoch) < self.roster.get_epoch()
+                && !state.follows_relay_loss
+                && self.can_use_epoch(context)
+            {
+                self.admit_deletions(sender, |_, _| true, context)?;
+            } else if let Some(end_index) = end_index {
+                self.admit_deletions(sender, |_, deletion| deletion.index < end_index, context)?;
+            }
+        }
+        if has_read_cells && self.completeness.has_heads() {
+            self.resolve_former_senders(former_senders, context)?;
+            (self.quarantine).record_announcement(self.roster.get_epoch().unwrap_or(0));
+        }
+        self.quarantine.is_backlog_checked |= has_read_cells && !self.has_unchecked_deletions();
+        Ok(())
+    }
+
+    /// Requests the token for which deletions of members wait.
+    pub(super) fn start_seal_check(&mut self, context: &Context) {
+        if self.has_unchecked_deletions() {
+            let follows_drain = self.has_read_cells(context);
+            (self.quarantine).start_check(follows_drain, &mut self.reader);
+        }
+    }
+
+    /// Returns whether deletions wait only for a token.
+    pub(super) fn has_unchecked_deletions(&self) -> bool {
+        let mut senders = self.quarantine.get_senders().keys();
+        senders.any(|&id| self.roster.is_member(id)) && self.is_epoch_proven()
+    }
+
+    /// Returns whether deletions wait for the proof of the epoch. No answer can close their gaps until then.
+    pub(super) fn has_blocked_deletions(&self) -> bool {
+        !self.quarantine.get_senders().is_empty() && !self.is_epoch_proven()
+    }
+
+    fn is_epoch_proven(&self) -> bool {
+        (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
+    }
+
+    /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained.
+    fn resolve_former_senders(
+        &mut self,
+        senders: BTreeMap<DeviceId, SenderState>,
+        context: &mut Context,
+    ) -> StorageResult {
+        for (&sender, state) in &senders {
+            // A removal is committed once every member's next mailbox has the remover's full status.
+            let end_epoch = (self.roster.get_listing(sender)).and_then(|listing| listing.end_epoch);
+            let precedes_commit = !state.follows_relay_loss
+                && end_epoch > Some(self.quarantine.get_announced_epoch());
+            let is_valid = |components: &Self, deletion: &QuarantinedDeletion| {
+                precedes_commit || components.is_witness(sender, deletion.record.id.author)
+            };
+            self.admit_deletions(sender, is_valid, context)?;
+        }
+        let mut entries = BTreeMap::<_, (_, Vec<_>)>::new();
+        for &sender in senders.keys() {
+            let mut scan = Quarantine::scan_deletions(sender);
+            while let Some((_, QuarantinedDeletion { record, .. })) =
+                scan.read_next(&mut context.database)?
+            {
+                let entry = entries.entry(record.id);
+                let (_, senders) = entry.or_insert((record.header.parent, Vec::new()));
+                senders.push(sender);
+            }
+        }
+        // The list of one deletion may complete the path to another.
+        while self.admit_acknowledged_deletions(&mut entries, context)? {}
+        for (id, (_, senders)) in entries {
+            for sender in senders {
+                (self.quarantine).take_deletion(sender, id, &mut context.database)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `device_id` has a deletion of `author` only if that is valid. A removed device can
+    /// invent an author that the roster does not list.
+    fn is_witness(&self, device_id: DeviceId, author: DeviceId) -> bool {
+        let roster = &self.roster;
+        roster.is_member(device_id)
+            || roster.is_member(author)
+            || roster.get_listing(author).is_some()
+                && roster.get_holder_id(device_id) != roster.get_holder_id(author)
+    }
+
+    /// Stores those of `entries` that precede a head which a witness has acknowledged, and removes them. Each
+    /// has its parent and its senders. Returns whether there was one.
+    fn admit_acknowledged_deletions(
+        &mut self,
+        entries: &mut BTreeMap<RecordId, (Position, Vec<DeviceId>)>,
+        context: &mut Context,
+    ) -> StorageResult<bool> {
+        let authors = BTreeSet::from_iter(entries.keys().map(|id| id.author));
+        let mut heads = BTreeSet::new();
+        for stream in authors.iter().filter_map(|&id| self.history.get_stream(id)) {
+            for claim in stream.claims.iter().filter(|claim| claim.is_acknowledged) {
+                // An acknowledgment also covers what the witness has deferred or lost.
+                let holdings = self.peers.get_holdings(claim.device_id);
+                let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(stream.author));
+                if self.is_witness(claim.device_id, stream.author) {
+                    heads.insert((lost_seq, stream.get_id(claim.position)));
+                }
+            }
+        }
+        let (entry_count, mut visited_ids) = (entries.len(), BTreeSet::new());
+        for (lost_seq, mut id) in heads {
+            while id.position.seq > lost_seq && visited_ids.insert(id) {
+                let parent = match entries.remove(&id) {
+                    Some((parent, senders)) => {
+                        for sender in senders {
+                            self.store_deletions(sender, &[id], context)?;
+                        }
+                        Some(parent)
+                    }
+                    None => (self.history).find_unapplied_parent(id, &mut context.database)?,
+                };
+                id.position = parent.unwrap_or_default();
+            }
+        }
+        Ok(entries.len() < entry_count)
+    }
+
+    /// Stores the deletions of `sender` that satisfy `is_valid`.
+    fn admit_deletions(
+        &mut self,
+        sender: DeviceId,
+        is_valid: impl Fn(&Self, &QuarantinedDeletion) -> bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        let (mut ids, mut scan) = (Vec::new(), Quarantine::scan_deletions(sender));
+        while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
+            ids.extend(is_valid(self, &deletion).then_some(deletion.record.id));
+        }
+        ids.sort();
+        (ids.chunks(MAX_BATCH_COUNT)).try_for_each(|ids| self.store_deletions(sender, ids, context))
+    }
+
+    fn store_deletions(
+        &mut self,
+        sender: DeviceId,
+        ids: &[RecordId],
+        context: &mut Context,
+    ) -> StorageResult {
+        let mut records = Vec::new();
+        for &id in ids {
+            records.extend((self.quarantine).take_deletion(sender, id, &mut context.database)?);
+        }
+        self.history.store_records(records, &self.roster, context)
+    }
+}

@@ -1,0 +1,14 @@
+# 30.3 A removed device erases the notes of every member
+
+**Found by** a model that tested permissions, on real processes.
+
+**Symptom.** `remove` had returned. The removed device then ran `delete`, beside a node that was cut off or after relay data loss. A dormant laptop erased the notes, and the remover fetched that deletion and erased them too.
+
+**Cause.** Only the relay's seal kept a removed device's records out, and a deletion took effect as soon as its signature was valid.
+
+**Fix.** A received deletion waits in a quarantine until the device has proof that its author was a member when the group got it. [The decision](../decisions/deletion-quarantine.md) has the rule and the alternatives.
+
+**Cost.** One token write and one round trip per recipient and batch of deletions, and one more stored copy of each list for that time. During a recovery no deletion is signed or applied, so it waits for a dormant member like `sent`.
+A blob behind a deletion that was signed before its author noticed the loss waits too. Members that run 0.4.0 still apply such a deletion, and pass it on.
+
+**Test.** `test_removed_deleters.py`, and `removed_deleters.rs` in the simulator's tests. The `deletion` profile has removed devices that go on deleting, and the oracle's rule "removed deleter".

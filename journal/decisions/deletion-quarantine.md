@@ -1,0 +1,36 @@
+# The quarantine of deletions
+
+## Problem
+
+A removed device's unconfirmed upload can be delivered. That could only add a blob until there were deletions ([30.3](../bugs/bug-30.3-removed-device-erases-notes.md)).
+The rule is now that a deletion erases only if its author was a member when the group got it, which means before the removal returned.
+
+## Options
+
+All were compared on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The `Remove` entry names the last record of the removed stream. | A member with 0.4.0 takes such an entry for invalid, and forks the log. It also voids a deletion that becomes `sent` between the remover's drain and the seals, which other members have applied. And it does not help a device that has not read the entry. |
+| Store a void deletion in its stream, without effect. | Acknowledgments no longer show which deletions are valid. Transfers, statuses and archives all need a mark, which 0.4.0 ignores. |
+| Read the next slot after each deletion. | All members read one slot just after their acks, which lets a node pair their mailboxes. |
+| Discard each deletion of a former member, and fetch it again. | A laptop that wakes after a phone's replacement would wait for a peer, although it has everything. |
+| **Keep it out of the history until it is checked.** | Chosen. No message changes, and whatever a device acknowledges or forwards is valid. |
+
+## The checks
+
+- **A token in the own mailbox** proves that the mailbox had no seal after the deletion's arrival. A removal returns only after all seals. The relay already confirms tokens by majority, and learns nothing new.
+- **A sealed mailbox needs no token,** once the log is read to its end and names the sender as a member. Otherwise a waking device could apply nothing behind a deletion before it has drained every epoch.
+- **A former member's deletion needs no wait either.** A removal returns only once each member's next mailbox has the remover's full status. Without such a status the deletion precedes that return, which also covers a `Leave`.
+  With one, its heads say what is valid. The path from a head is followed by hashes, because a backup can sign a deletion with a lower number.
+
+## What no rule can keep
+
+After relay data loss, a device sees the same whether a dormant member has only slept, or has removed the deleter first. So deletions wait for the end of the recovery. A recovering device signs none, so that its later blobs still arrive.
+If a user ends that wait by a forced removal or an abandonment of the remover, or the remover has returned to a backup, the removal is lost and the device deletes as a member. The oracle exempts exactly those cases.
+
+## Wrong guesses
+
+- **A quarantined deletion is an ordinary gap.** In a recovery, its device then fetched it again every few minutes, and named its author as silent instead of the original that a restored device awaited (3 of 800 seeds).
+  While the epoch is unproven, a device with such a deletion now repeats no request, and names only the members that the recovery awaits.
+- **Each drain begins before the quarantine's step of a commit.** A roster change starts one after it, so a second process's deletion counted as in flight, and the device was `synced` without it (1 of 400 `deletion` seeds).
