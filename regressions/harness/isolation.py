@@ -82,13 +82,19 @@ def cut_power(directory: Path) -> None:
 def fill_volume(directory: Path, free_bytes: int = 0) -> None:
     """Grows a file of another program in `directory` until its volume has `free_bytes`."""
     with open(directory / "other-file", "ab") as file:
-        while (added_bytes := shutil.disk_usage(directory).free - free_bytes) > 0:
+        max_added_bytes = shutil.disk_usage(directory).total
+        while max_added_bytes:
+            added_bytes = min(max_added_bytes, shutil.disk_usage(directory).free - free_bytes)
+            if added_bytes <= 0:
+                return
             try:
                 os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), added_bytes)
             except OSError as error:
-                # Another process has written since the measurement.
                 if error.errno != errno.ENOSPC:
                     raise
+                # Another process has written since the measurement, or the file system counts
+                # blocks as free that it cannot allocate, such as one that an extent tree needs.
+                max_added_bytes = added_bytes // 2
 
 
 def keep_volumes_full(directories: list[Path]) -> None:

@@ -56,6 +56,12 @@ def timeout_s():
     return 180
 
 
+@pytest.fixture
+def wrong_answer_timeout_s(has_trigger, timeout_s):
+    """For a wait that only a wrong answer ends. A slow machine must not hide a known issue."""
+    return timeout_s if has_trigger else 15
+
+
 def find_release(version):
     path = Path(os.environ.get("SORREL_RELEASES", "target/releases")).resolve() / version / "sorrel"
     require(path.exists(), f"{path} is missing; `.ci/run build-releases` builds it")
@@ -77,6 +83,11 @@ def third_release():
     return find_release("0.3.0")
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture
+def fourth_release():
+    return find_release("0.4.0")
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def any_release(request):
     return find_release(request.param)

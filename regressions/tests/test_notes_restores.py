@@ -7,9 +7,6 @@ from harness.cluster import Cluster
 from harness.devices import Session, create_group, sync_devices
 from harness.processes import SORREL, require, run_command
 
-# The BLAKE3 hash of `encode_unretained_change("todo.md", "old")`.
-OLD_CHANGE_ID = "3973bb1cd955cbbee3c2e2b42c8fa5c36feacaa3f333d669097dcfa334d8cf2d"
-
 
 def get_notes_directory(device):
     path = device.directory.with_name(f"{device.name}-notes")
@@ -26,12 +23,6 @@ def write_note(device, name, text):
     (get_notes_directory(device) / name).write_text(text)
 
 
-def encode_unretained_change(name, text, parent_id=None):
-    """Returns a change of release 0.3.0, whose blob a device may prune."""
-    parents = bytes([1]) + bytes.fromhex(parent_id) if parent_id else bytes([0])
-    return bytes([1, len(name)]) + name.encode() + parents + bytes([1, len(text)]) + text.encode()
-
-
 def read_notes(device):
     paths = get_notes_directory(device).iterdir()
     return {path.name: path.read_text() for path in paths if path.is_file()}
@@ -46,12 +37,13 @@ def test_notes_backup_that_is_newer_than_device_backup_reports_pruned_changes(ro
     """Without the trigger, both backups are from the same time."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     old_id = phone.get_id()
-    phone.send_blobs([encode_unretained_change("first.md", "1")])
+    write_note(phone, "first.md", "1")
     sync_notes(phone)
     sync_notes(laptop)
     replace_directory(phone.directory, root / "device-backup")
     replace_directory(get_notes_directory(phone), root / "notes-backup")
-    phone.send_blobs([encode_unretained_change(f"old-{index}.md", "old") for index in range(3)])
+    for index in range(3):
+        write_note(phone, f"old-{index}.md", "old")
     sync_notes(phone)
     sync_notes(laptop)
     if has_trigger:
@@ -61,7 +53,7 @@ def test_notes_backup_that_is_newer_than_device_backup_reports_pruned_changes(ro
     sync_devices([phone, laptop], 3)
     require(phone.get_id() != old_id, "the restore was not detected")
     phone.remove_device(old_id)
-    phone.send_blobs([encode_unretained_change("new.md", "written after the restore")])
+    write_note(phone, "new.md", "written after the restore")
     for device in [phone, laptop] * 3:
         sync_notes(device)
     phone.run_command("prune")
@@ -220,8 +212,8 @@ def test_restored_device_recreates_no_note_that_a_peer_removed(root, has_trigger
 def add_tablet_with_old_file(root, is_deferred):
     """The phone has pruned both versions of `todo.md`. If `is_deferred`, the laptop is offline."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
-    for text, parent_id in (("old", None), ("new", OLD_CHANGE_ID)):
-        phone.send_blobs([encode_unretained_change("todo.md", text, parent_id)])
+    for text in ("old", "new"):
+        write_note(phone, "todo.md", text)
         sync_notes(phone)
     sync_notes(laptop)
     sync_devices([laptop, phone], 3)

@@ -59,7 +59,9 @@ def test_upgrade_steps_keep_every_stored_blob(root, any_release, timeout_s):
     cluster.start_processes(*cluster.nodes, *cluster.gateways, *notifiers)
     cluster.run_command("status", "--wait", f"--timeout={timeout_s}s")
     for name in cluster.nodes:
-        (cluster.directory / name / "credentials/log-position").unlink()
+        (cluster.directory / name / "credentials/log-position").unlink(
+            missing_ok=any_release.parent.name == "0.4.0"
+        )
     cluster.run_command("refresh")
 
     assert [cluster.list_node_values(k) for k in ("cell_count", "incarnation")] == expected_values

@@ -75,9 +75,9 @@ def test_backup_that_has_not_synced_repeats_only_the_last_key(root, has_trigger)
 
 
 def test_backup_repeats_a_key_that_its_original_used_before_the_upgrade(
-    root, any_release, third_release
+    root, any_release, third_release, fourth_release
 ):
-    """Only a record of 0.3.0 shows its key. Otherwise both blobs must arrive."""
+    """Only a record of 0.3.0 or later shows its key. Otherwise both blobs must arrive."""
     cluster = Cluster(root, program=any_release).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     backup = phone.copy_directory("backup")
@@ -89,7 +89,7 @@ def test_backup_repeats_a_key_that_its_original_used_before_the_upgrade(
     with Session(laptop):
         backup.run_command("send", f"--key={key}", "--timeout=120s", data=b"note")
 
-    blob_count = 1 if any_release == third_release else 2
+    blob_count = 1 if any_release in (third_release, fourth_release) else 2
     assert decode_blobs(laptop.receive_inbox()[1]) == [b"note"] * blob_count
 
 

@@ -4,6 +4,7 @@ import os
 from collections import defaultdict
 from pathlib import Path
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import (
     Event,
@@ -135,3 +136,44 @@ def test_directory_keeps_its_id_inbox_outbox_and_keys(root: Path, any_release: P
     assert phone.get_id() == expected_id
     for event, expected in zip(inboxes[0][1], expected_inbox, strict=True):
         assert all(event[key] == expected[key] for key in ("cursor", "sender", "seq", "data"))
+
+
+def test_deletions_of_the_fourth_release_take_effect(root: Path, fourth_release: Path) -> None:
+    """One is in the laptop's mailbox, and one still waits in the phone's queue."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone.send_blobs([b"deleted", b"replaced", b"kept"])
+    deleted_id, replaced_id, _ = (event["id"] for event in laptop.receive_synced_inbox())
+    phone.run_command("delete", "--timeout=120s", deleted_id)
+    phone.run_command("send", "--timeout=120s", "--replaces", replaced_id, data=b"replacement")
+
+    cluster.upgrade_program()
+    assert decode_blobs(laptop.receive_synced_inbox()) == [b"replaced", b"kept", b"replacement"]
+    phone.run_command("delete", "--timeout=120s", replaced_id)
+
+    assert decode_blobs(laptop.receive_synced_inbox()) == [b"kept", b"replacement"]
+    tablet = phone.add_device("tablet")
+    with Session(phone):
+        assert decode_blobs(tablet.receive_synced_inbox()) == [b"kept", b"replacement"]
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_payload_hashes_of_the_fourth_release_mark_a_duplicate(
+    root: Path, fourth_release: Path, is_pruned: bool
+) -> None:
+    """`prune` moves the hashes into the current index."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    backup = phone.copy_directory("backup")
+    phone.run_command("send", "--key=note", "--timeout=120s", data=b"note")
+    (first_event,) = laptop.receive_synced_inbox()
+
+    cluster.upgrade_program()
+    if is_pruned:
+        laptop.prune_inbox()
+    with Session(laptop), Session(phone):
+        backup.receive_synced_inbox()
+        backup.run_command("send", "--key=note", "--timeout=120s", data=b"note")
+
+    inbox = [event for event in laptop.receive_synced_inbox() if event != first_event]
+    assert [event["event"] for event in inbox] == ["duplicate"]
