@@ -3,6 +3,7 @@
 pub(crate) mod deletion_queue;
 pub(crate) mod evictions;
 pub(crate) mod outbox;
+pub(crate) mod portions;
 pub(crate) mod quarantine;
 pub(crate) mod reassembly;
 pub(crate) mod repair;

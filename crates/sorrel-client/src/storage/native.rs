@@ -283,6 +283,10 @@ impl Storage for SqliteStorage {
         Some(self.copy_detection.get_instance_id())
     }
 
+    fn estimate_free_bytes(&self) -> Result<Option<u64>, StorageError> {
+        self.count_free_bytes(self.estimate_max_growth()?).map(Some)
+    }
+
     fn is_copy_of_version_1(&self) -> bool {
         self.copy_detection.is_copy_of_version_1()
     }

@@ -169,6 +169,10 @@ impl Storage for SqliteStorage {
         self.instance_id
     }
 
+    fn estimate_free_bytes(&self) -> Result<Option<u64>, StorageError> {
+        self.count_free_bytes(u64::MAX).map(Some)
+    }
+
     fn begin(&mut self) -> Result<bool, StorageError> {
         // `create` and `begin_read` leave a transaction for the device.
         if self.connection.is_autocommit() {

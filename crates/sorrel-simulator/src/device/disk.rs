@@ -12,6 +12,8 @@ pub enum DiskSpace {
     /// Everything.
     #[default]
     Available,
+    /// This many bytes in all. A margin beyond them takes small transactions.
+    Limited(u64),
     /// Transactions that add up to 16 KiB, as in the margin of the real storage.
     Low,
     /// No value.
@@ -20,6 +22,12 @@ pub enum DiskSpace {
 
 /// The most that a transaction adds with [`DiskSpace::Low`].
 const LOW_SPACE_BYTES: usize = 16 << 10;
+
+/// The margin of [`DiskSpace::Limited`].
+const MARGIN_BYTES: u64 = 128 << 10;
+
+/// What an entry takes beside its key and its value.
+const ENTRY_BYTES: usize = 100;
 
 /// The call of a transaction that fails. None depends on how a device divides its state among keys, so a
 /// change of that layout leaves a run as it is.
@@ -49,6 +57,18 @@ struct DiskState {
     instance_id: u128,
     space: DiskSpace,
     fault: Option<StorageFault>,
+}
+
+impl DiskState {
+    /// Returns the limit and the used bytes of a [`DiskSpace::Limited`], with those of the open transaction.
+    fn measure_space(&mut self) -> Result<Option<(u64, u64)>, StorageError> {
+        let DiskSpace::Limited(max_bytes) = self.space else {
+            return Ok(None);
+        };
+        let entries = self.storage.scan(&[], &[u8::MAX], usize::MAX)?;
+        let sizes = (entries.iter()).map(|(key, value)| key.len() + value.len() + ENTRY_BYTES);
+        Ok(Some((max_bytes, sizes.sum::<usize>() as u64)))
+    }
 }
 
 impl Disk {
@@ -86,6 +106,7 @@ impl Disk {
             seen_version: self.get_version(),
             has_written: false,
             added_bytes: 0,
+            initial_bytes: 0,
         }
     }
 
@@ -133,6 +154,8 @@ pub(super) struct ProcessStorage {
     has_written: bool,
     /// Counted only with [`DiskSpace::Low`].
     added_bytes: usize,
+    /// The used bytes before the transaction. Measured only with [`DiskSpace::Limited`].
+    initial_bytes: u64,
 }
 
 impl Storage for ProcessStorage {
@@ -140,7 +163,14 @@ impl Storage for ProcessStorage {
         Some(self.disk.0.borrow().instance_id)
     }
 
+    fn estimate_free_bytes(&self) -> Result<Option<u64>, StorageError> {
+        let space = self.disk.0.borrow_mut().measure_space()?;
+        Ok(space.map(|(max_bytes, used_bytes)| max_bytes.saturating_sub(used_bytes)))
+    }
+
     fn begin(&mut self) -> Result<bool, StorageError> {
+        let space = self.disk.0.borrow_mut().measure_space()?;
+        self.initial_bytes = space.map_or(0, |(_, used_bytes)| used_bytes);
         self.disk
             .call_with_faults((StorageFault::Begin, &[]), MemoryStorage::begin)?;
         (self.has_written, self.added_bytes) = (false, 0);
@@ -149,6 +179,15 @@ impl Storage for ProcessStorage {
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
+        if self.has_written
+            && let Some((max_bytes, used_bytes)) = self.disk.0.borrow_mut().measure_space()?
+        {
+            let growth_bytes = used_bytes.saturating_sub(self.initial_bytes);
+            let margin_bytes = MARGIN_BYTES * u64::from(growth_bytes <= LOW_SPACE_BYTES as u64);
+            if growth_bytes > 0 && used_bytes > max_bytes + margin_bytes {
+                return Err(StorageError::Full);
+            }
+        }
         self.disk
             .call_with_faults((StorageFault::Commit, &[]), MemoryStorage::commit)?;
         if self.has_written {

@@ -23,6 +23,7 @@ mod inspections;
 mod losses;
 mod low_memory;
 mod order_across_ids;
+mod portions;
 mod redeposits;
 mod removals;
 mod removed_deleters;

@@ -23,6 +23,12 @@ pub trait Storage: 'static {
         false
     }
 
+    /// Estimates by how many bytes the storage can still grow, within a transaction. Without an estimate, a device
+    /// needs room for its whole mailbox.
+    fn estimate_free_bytes(&self) -> Result<Option<u64>, StorageError> {
+        Ok(None)
+    }
+
     /// Starts an exclusive transaction. Returns whether another process has committed since this
     /// handle's previous transaction.
     fn begin(&mut self) -> Result<bool, StorageError>;

@@ -40,6 +40,10 @@ const MIN_SPOOLED_BACKLOG_CELLS: usize = 1024;
 /// that replays cells cannot fill the storage.
 const MAX_SPOOLED_FRAGMENTS: u64 = 131_072;
 
+/// A commit joins messages of at most one in this many free bytes. The last cells of a backlog complete all its
+/// large messages, and a transaction needs the space of what it rewrites.
+const JOINED_RATIO: u64 = 4;
+
 /// The fragments of a default mailbox make 1 MiB per bucket.
 const SPOOL_BUCKET_COUNT: u64 = 64;
 
@@ -54,6 +58,9 @@ pub(crate) struct Reassembly {
     was_complete: bool,
     /// The peers that have owed a repair answer since the last drain.
     requested_ids: BTreeSet<DeviceId>,
+    /// The bytes of stored messages that this commit may join, or `None` if there is no limit.
+    max_joined_bytes: Option<u64>,
+    joined_bytes: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -62,7 +69,7 @@ pub(crate) struct StoredReassembly {
     partial_count: u64,
     /// Counts changes to them, and so orders them by age without a clock.
     change_count: u64,
-    /// Complete messages that were too large for the process that received them.
+    /// Complete messages that were too large for the process or the commit that received them.
     unassembled: Vec<MessageId>,
     spooled_count: u64,
 }
@@ -115,7 +122,11 @@ pub(crate) fn has_partial_transfer(
     Ok(false)
 }
 
-pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fragment: Fragment) {
+pub(crate) fn insert_fragment(
+    groups: &mut FragmentGroups,
+    sender: DeviceId,
+    fragment: Fragment,
+) -> MessageId {
     let Fragment { header, data, .. } = fragment;
     let id = MessageId {
         sender,
@@ -124,6 +135,7 @@ pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fra
         fragment_count: header.count,
     };
     groups.entry(id).or_default().insert(header.index, data);
+    id
 }
 
 impl Reassembly {
@@ -142,6 +154,25 @@ impl Reassembly {
         self.stored.spooled_count > 0
     }
 
+    /// Returns whether a later commit of this process joins stored fragments, without a further cell.
+    pub fn has_joinable_fragments(&self, context: &Context) -> bool {
+        self.has_spooled_fragments() || (self.stored.unassembled.iter()).any(|id| id.fits(context))
+    }
+
+    pub fn is_completed(&mut self, id: MessageId, database: &mut Database) -> StorageResult<bool> {
+        self.completed.contains(id, database)
+    }
+
+    /// Returns the start of the incomplete message `id`, if it is stored outside the spool.
+    pub fn read_stored_start(
+        &self,
+        id: MessageId,
+        database: &mut Database,
+    ) -> StorageResult<Option<Bytes>> {
+        let fragments: Option<Fragments> = database.get(id.get_fragment_key(0))?;
+        Ok(fragments.and_then(|mut fragments| fragments.remove(&0)))
+    }
+
     pub fn count_unassembled(&self) -> u64 {
         self.stored.unassembled.len() as u64
     }
@@ -151,9 +182,11 @@ impl Reassembly {
     pub fn exchange_fragments(
         &mut self,
         groups: &mut FragmentGroups,
-        backlog_cell_count: usize,
+        (backlog_cell_count, free_bytes): (usize, Option<u64>),
         context: &mut Context,
     ) -> StorageResult {
+        (self.max_joined_bytes, self.joined_bytes) =
+            (free_bytes.map(|bytes| bytes / JOINED_RATIO), 0);
         let unassembled = self.stored.unassembled.iter();
         for &id in unassembled.filter(|id| id.fits(context)) {
             groups.entry(id).or_default();
@@ -205,7 +238,14 @@ impl Reassembly {
         }
         let stored_count = stored.as_ref().map_or(0, |partial| partial.received_count);
         let is_complete = stored_count + fragments.len() == fragment_count;
-        if is_complete && may_assemble {
+        let is_postponed = is_complete
+            && may_assemble
+            && stored.is_some()
+            && id.kind != MessageKind::Status
+            && !self.admit_join((fragment_count * FRAGMENT_BYTES) as u64);
+        if is_postponed {
+            (context.timers).restart(Timer::Spool, Duration::from_millis(1));
+        } else if is_complete && may_assemble {
             let mut content = MessageBuffer::new(fragment_count);
             content.insert_fragments(fragments);
             if stored.is_some() {
@@ -238,6 +278,17 @@ impl Reassembly {
         database.put(id.get_fragment_key(first_index), &fragments)?;
         database.put(id.get_key(), &partial)?;
         Ok(None)
+    }
+
+    /// Returns whether this commit may join another stored message. It may join one of any size.
+    fn admit_join(&mut self, message_bytes: u64) -> bool {
+        let joined_bytes = self.joined_bytes + message_bytes;
+        let is_admitted = self.joined_bytes == 0
+            || (self.max_joined_bytes).is_none_or(|max_bytes| joined_bytes <= max_bytes);
+        if is_admitted {
+            self.joined_bytes = joined_bytes;
+        }
+        is_admitted
     }
 
     fn append_to_spool(

@@ -5,6 +5,8 @@
 //! reports, and drops the records. It acks no cell and is never drained, so the relay pushes all of them again.
 //! In a group of three or more it then polls the authors, who know what the other members have received. The next
 //! pass reads the answers that do not come at once.
+//!
+//! A subscription that skips a cell becomes such a pass too, but it stores and acks a [portion](crate::delivery::portions).
 
 use crate::base::time::Instant;
 use crate::base::timers::{Timer, Timers};
@@ -21,6 +23,8 @@ pub(crate) struct StatusPass {
     state: State,
     /// The passes since the device was last drained or has pruned a blob.
     pass_count: u32,
+    /// The running pass has followed no failed commit.
+    takes_portion: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +42,19 @@ enum State {
 impl StatusPass {
     pub fn is_running(self) -> bool {
         matches!(self.state, State::Running(_) | State::Polling(_))
+    }
+
+    /// Returns whether a pass is running that stores no record and acks no cell.
+    pub fn drops_records(self) -> bool {
+        self.is_running() && !self.takes_portion
+    }
+
+    /// Starts a pass that takes a portion, unless passes are suspended. Returns whether one is running.
+    pub fn start_portion(&mut self, now: Instant) -> bool {
+        if self.may_start(now) {
+            (self.state, self.takes_portion) = (State::Running(now), true);
+        }
+        self.is_running()
     }
 
     /// Returns whether a pass that has read the mailbox may still wait for the upload of own blobs. They must
@@ -60,12 +77,12 @@ impl StatusPass {
         self.state = State::Polling(deadline);
     }
 
-    /// A commit has failed for lack of space. If that was one of a pass, not even statuses fit.
+    /// A commit has failed for lack of space. If that one had no records, not even statuses fit.
     pub fn handle_full_storage(&mut self, now: Instant) {
-        match self.state {
-            State::Running(_) | State::Polling(_) => self.finish(now),
-            State::Suspended(end) if now < end => {}
-            State::Allowed | State::Suspended(_) => self.state = State::Running(now),
+        if self.drops_records() {
+            self.finish(now);
+        } else if self.is_running() || self.may_start(now) {
+            (self.state, self.takes_portion) = (State::Running(now), false);
         }
     }
 
@@ -86,5 +103,13 @@ impl StatusPass {
         let interval = STATUS_PASS_BACKOFF.first.saturating_mul(factor);
         self.state = State::Suspended(now + interval.min(STATUS_PASS_BACKOFF.longest));
         self.pass_count = self.pass_count.saturating_add(1);
+    }
+
+    fn may_start(self, now: Instant) -> bool {
+        match self.state {
+            State::Allowed => true,
+            State::Running(_) | State::Polling(_) => false,
+            State::Suspended(end) => end <= now,
+        }
     }
 }

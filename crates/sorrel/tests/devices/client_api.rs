@@ -257,7 +257,6 @@ async fn receives_more_than_its_storage_holds_in_a_group_of_three() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: 24.42")]
 async fn receives_a_blob_of_a_backlog_that_exceeds_its_storage() {
     let relay = TestRelay::start().await;
     let [sender, phone] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
@@ -270,7 +269,7 @@ async fn receives_a_blob_of_a_backlog_that_exceeds_its_storage() {
     wait_for_progress(&phone, |progress| progress.failed_commit_count >= 3).await;
 
     let inbox_count = phone.get_status().await.unwrap().inbox_count;
-    assert!(inbox_count > 0, "known issue: 24.42");
+    assert!(inbox_count > 0);
 }
 
 #[test]

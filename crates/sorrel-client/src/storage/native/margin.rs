@@ -51,7 +51,13 @@ impl SqliteStorage {
         let Some(size) = self.transaction_size.get() else {
             return Ok(());
         };
-        let database_bytes = self.query_database_bytes()? + added_bytes;
+        // The pages of a blob's fragments are free when the blob is written.
+        let unused_bytes = match added_bytes {
+            0 => 0,
+            _ => self.count_free_bytes(0)?,
+        };
+        let database_bytes =
+            self.query_database_bytes()? + added_bytes.saturating_sub(unused_bytes);
         self.require_space(size.initial_database_bytes, database_bytes)
     }
 
@@ -67,7 +73,7 @@ impl SqliteStorage {
             && let Ok(space) = os::read_disk_space(self.get_directory())
             && let Ok(Some(file_bytes)) = files::read_file_size(&database_path)
         {
-            let mut margin_bytes = MAX_MARGIN_BYTES.min(space.total_bytes / VOLUME_RATIO);
+            let mut margin_bytes = compute_margin(space.total_bytes);
             if growth_bytes <= SMALL_GROWTH_BYTES {
                 margin_bytes /= 2;
             }
@@ -80,7 +86,27 @@ impl SqliteStorage {
         Ok(())
     }
 
+    /// Returns by how many bytes the database can grow before it reaches into the margin, over several commits.
+    pub(super) fn estimate_max_growth(&self) -> Result<u64, StorageError> {
+        let Ok(space) = os::read_disk_space(self.get_directory()) else {
+            return Ok(u64::MAX);
+        };
+        let read_size = |path| files::read_file_size(path).ok().flatten().unwrap_or(0);
+        let database_path = self.get_directory().join(files::DATABASE_FILE_NAME);
+        let database_bytes = self.query_database_bytes()?;
+        // A checkpoint moves the pages of the log into the file, and frees the log.
+        let free_bytes = (space.free_bytes + read_size(&self.wal_path) + read_size(&database_path))
+            .saturating_sub(database_bytes);
+        let held_bytes = compute_margin(space.total_bytes)
+            + self.predict_reserve_growth(database_bytes, free_bytes);
+        Ok(free_bytes.saturating_sub(held_bytes))
+    }
+
     pub(super) fn query_database_bytes(&self) -> Result<u64, StorageError> {
         Ok(u64::from(self.query_value::<u32>("PRAGMA page_count")?) * PAGE_BYTES)
     }
+}
+
+fn compute_margin(volume_bytes: u64) -> u64 {
+    MAX_MARGIN_BYTES.min(volume_bytes / VOLUME_RATIO)
 }

@@ -38,13 +38,16 @@ impl SqliteStorage {
 
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
-        let _ =
-            resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
-                match missing_bytes <= free_bytes / 2 {
-                    true => missing_bytes,
-                    false => 0,
-                }
-            });
+        let _ = resize_reserve(self.get_directory(), compute_refill);
+    }
+
+    /// Returns how many of `free_bytes` the reserve will take while a database of `database_bytes` grows.
+    pub(super) fn predict_reserve_growth(&self, database_bytes: u64, free_bytes: u64) -> u64 {
+        let reserve_bytes = read_reserve_bytes(&self.get_directory().join(RESERVE_FILE_NAME));
+        compute_refill(
+            RESERVE_BYTES.saturating_sub(reserve_bytes.unwrap_or(0)),
+            free_bytes.saturating_sub(MIN_DATABASE_BYTES.saturating_sub(database_bytes)),
+        )
     }
 
     /// Takes back the space of a released reserve, so that the next `prune` has it too.
@@ -86,9 +89,7 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
     if database_bytes < MIN_DATABASE_BYTES {
         return fs::remove_file(path);
     }
-    // A copy of the reserve can be sparse.
-    let reserve_bytes = allow_absence(read_file_status(&path))?
-        .map_or(0, |status| status.size_bytes.min(status.allocated_bytes));
+    let reserve_bytes = read_reserve_bytes(&path)?;
     let free_bytes = read_free_bytes(directory)?;
     let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
     if added_bytes == 0 {
@@ -103,6 +104,19 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         true => Ok(()),
         false => write_zeros(&file, reserve_bytes..reserve_bytes + added_bytes),
     }
+}
+
+fn compute_refill(missing_bytes: u64, free_bytes: u64) -> u64 {
+    match missing_bytes <= free_bytes / 2 {
+        true => missing_bytes,
+        false => 0,
+    }
+}
+
+/// A copy of the reserve can be sparse.
+fn read_reserve_bytes(path: &Path) -> io::Result<u64> {
+    let status = allow_absence(read_file_status(path))?;
+    Ok(status.map_or(0, |status| status.size_bytes.min(status.allocated_bytes)))
 }
 
 fn read_free_bytes(directory: &Path) -> io::Result<u64> {

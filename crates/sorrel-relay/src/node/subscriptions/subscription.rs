@@ -20,8 +20,8 @@ use crate::node::record::RecordState;
 use crate::node::sync::{PullOutcome, PullResult, Pulls};
 use crate::prefetch::prefetch_value;
 
-/// A subscriber that keeps granting credit without acking is cut off at this many cells.
-const MAX_UNACKED_COUNT: usize = 1 << 16;
+/// A subscriber that keeps granting credit without acking is cut off this many cells above the largest mailbox.
+const EXTRA_UNACKED_COUNT: usize = 1 << 16;
 
 /// Majority reads that a subscription attempts in a row before it fails.
 const MAX_READ_ATTEMPTS: u32 = 5;
@@ -238,7 +238,7 @@ impl Subscription {
         let limit = room
             .min(overtaking_limit)
             .min(self.request.credit_cells as usize)
-            .min(MAX_UNACKED_COUNT.saturating_sub(self.unacked.count_cells()));
+            .min(get_unacked_limit(context).saturating_sub(self.unacked.count_cells()));
         // A cell that was discarded as corrupt after its push is inserted a second time.
         let fresh = (cells.by_ref()).filter(|cell| !self.is_unacked(&cell.id));
         let pushed: Vec<_> = fresh.take(limit).cloned().collect();
@@ -284,7 +284,7 @@ impl Subscription {
         };
         let page = scan.select_page(&mut context.store, &self.request, &self.unacked)?;
         context.scheduler.record_scan(page.visited_count);
-        if self.unacked.count_cells() + page.cell_ids.len() > MAX_UNACKED_COUNT {
+        if self.unacked.count_cells() + page.cell_ids.len() > get_unacked_limit(context) {
             return Ok(ScanProgress::Overloaded);
         }
         let read = context.store.read_cells(&mailbox_id, &page.cell_ids)?;
@@ -358,4 +358,10 @@ impl Subscription {
         };
         context.send_event(self.id.0, GatewayEvent::Push(self.id.1, push));
     }
+}
+
+/// A device with little free space reads its whole mailbox, and acks only what it has stored.
+fn get_unacked_limit(context: &Context) -> usize {
+    let max_mailbox_cells = context.options.mailbox_quota_cells.saturating_mul(2) as usize;
+    max_mailbox_cells.saturating_add(EXTRA_UNACKED_COUNT)
 }

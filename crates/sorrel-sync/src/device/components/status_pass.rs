@@ -11,7 +11,9 @@ impl Components {
     /// Ends a pass that has read the mailbox, unless it waits for own uploads or for answers.
     pub(super) fn finish_status_pass(&mut self, context: &mut Context) -> StorageResult {
         let now = context.timers.get_now();
-        if let Some(deadline) = context.status_pass.get_answer_deadline() {
+        if !context.status_pass.drops_records() && self.reassembly.has_joinable_fragments(context) {
+            return Ok(());
+        } else if let Some(deadline) = context.status_pass.get_answer_deadline() {
             if now < deadline {
                 return Ok(());
             }
@@ -28,6 +30,10 @@ impl Components {
             }
         }
         self.reader.finish_status_pass(context);
+        let stored = (&self.history, &self.reassembly);
+        if self.portions.finish_pass(stored, &mut context.database)? {
+            context.status_pass.handle_sync_request();
+        }
         Ok(())
     }
 

@@ -4,6 +4,8 @@
 //! redelivery and no loss. An ack costs a gateway and three replicas more than the cell's push, so
 //! live cells wait briefly to share one (`journal/decisions/gateway-threads-and-batching.md`).
 
+use std::collections::BTreeSet;
+
 use sorrel_wire::frame::Tag;
 use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, SubscribeRequest, TokenUpdate};
@@ -141,7 +143,7 @@ impl Subscription {
         if self.credit.finish_slow_start() {
             context.session.slow_link.is_download_slow = false;
         }
-        if let Some(tokens) = tokens.filter(|_| !self.is_status_pass) {
+        if let Some(tokens) = tokens.filter(|_| !context.status_pass.drops_records()) {
             self.token_set.advance_session(tokens, context)?;
             // The ack's token follows every upload so far.
             context.timers.stop(Timer::UploadToken);
@@ -153,6 +155,12 @@ impl Subscription {
         let delay = context.timing.get_relay_ack_delay() * u32::from(!is_urgent);
         context.timers.start(Timer::RelayAck, delay);
         Ok(Delivery::Cells(cells))
+    }
+
+    /// Leaves cells of this commit on the relay, so the subscription never counts as a drain.
+    pub fn skip_cells(&mut self, cell_ids: &BTreeSet<CellId>) {
+        self.is_status_pass = true;
+        self.unacked_ids.retain(|id| !cell_ids.contains(id));
     }
 
     /// Acks the cells so far, and renews the credit.

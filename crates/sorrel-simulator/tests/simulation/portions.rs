@@ -1,0 +1,134 @@
+//! A backlog that exceeds the free space of its device.
+
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, DiskSpace, MINUTE, Presence, Simulation,
+};
+use sorrel_sync::SyncState;
+
+use super::{send_until_sent, wait_until_sent};
+
+const DISK_BYTES: u64 = 1 << 20;
+
+/// Sends blobs of `blob_bytes` that take about one and a half times [`DISK_BYTES`] on a device.
+fn send_backlog(simulation: &mut Simulation, sender: DeviceHandle, blob_bytes: u32) -> Vec<BlobId> {
+    let blob_count = DISK_BYTES * 3 / 2 / u64::from(blob_bytes + 600);
+    let blobs = simulation.send_blobs(sender, blob_count as usize, blob_bytes);
+    wait_until_sent(simulation, blobs[blobs.len() - 1]);
+    blobs
+}
+
+/// Restarts, syncs and prunes until `device` is synced, or for ten rounds. Returns the number of downloaded data cells.
+fn run_pruning_app(simulation: &mut Simulation, device: DeviceHandle) -> u64 {
+    let mut cell_count = 0;
+    simulation.set_disk_space(device, DiskSpace::Limited(DISK_BYTES));
+    for _ in 0..10 {
+        simulation.restart(device);
+        simulation.set_presence(device, Presence::Online);
+        simulation.run_for(MINUTE / 10);
+        let is_synced = matches!(simulation.get_sync_state(device), SyncState::Synced { .. });
+        simulation.set_presence(device, Presence::Asleep);
+        simulation.prune(device);
+        cell_count += simulation.get_counters(device).data_cells_received;
+        if is_synced {
+            break;
+        }
+    }
+    cell_count
+}
+
+#[test]
+fn receives_a_backlog_in_portions_with_at_most_four_downloads() {
+    for (seed, blob_bytes) in (0..).zip([700, 3000, 20_000, 60_000, 150_000]) {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, laptop] = simulation.create_group();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let blobs = send_backlog(&mut simulation, author, blob_bytes);
+        // A cell that was acked without being stored would be a loss.
+        simulation.destroy(author);
+        let cell_count = simulation.count_stored_cells(laptop).data_cells as u64;
+
+        let received_count = run_pruning_app(&mut simulation, laptop);
+
+        assert_eq!(simulation.list_read_blobs(laptop), blobs, "{blob_bytes}");
+        assert!(
+            (cell_count..4 * cell_count).contains(&received_count),
+            "blob_bytes={blob_bytes} cell_count={cell_count} received_count={received_count}"
+        );
+    }
+}
+
+#[test]
+fn receives_the_backlog_of_two_authors_in_a_group_of_three() {
+    let mut simulation = Simulation::from_seed(1);
+    let [first, second, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let mut blobs = send_backlog(&mut simulation, first, 20_000);
+    blobs.extend(send_backlog(&mut simulation, second, 100_000));
+
+    run_pruning_app(&mut simulation, laptop);
+
+    let mut read_blobs = simulation.list_read_blobs(laptop);
+    read_blobs.sort();
+    assert_eq!(read_blobs, blobs);
+}
+
+/// It acks nothing in the mailbox of its original, so each pass has the earlier portions too.
+#[test]
+fn copy_receives_the_backlog_of_its_original() {
+    for blob_bytes in [700, 20_000] {
+        let mut simulation = Simulation::from_seed(2);
+        let [author, original] = simulation.create_group();
+        let backup = simulation.take_closed_backup(original);
+        send_until_sent(&mut simulation, original, 1);
+        simulation.run_until_converged();
+        simulation.destroy(original);
+        let blobs = send_backlog(&mut simulation, author, blob_bytes);
+        simulation.set_presence(author, Presence::Asleep);
+        let copy = simulation.restore_backup(&backup);
+        simulation.set_disk_space(copy, DiskSpace::Limited(2 * DISK_BYTES));
+
+        for _ in 0..4 {
+            simulation.request_sync(copy);
+            simulation.run_for(MINUTE);
+        }
+
+        assert_eq!(simulation.list_read_blobs(copy), blobs, "{blob_bytes}");
+    }
+}
+
+#[test]
+fn device_that_does_not_prune_has_a_prefix_and_room_for_a_send() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+    simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE / 10);
+
+    let inbox = simulation.list_inbox(laptop).to_vec();
+    assert!(inbox.len() > 20 && blobs.starts_with(&inbox), "{inbox:?}");
+    assert_eq!(simulation.get_sync_state(laptop), SyncState::Draining);
+    simulation.send_blobs(laptop, 1, 50_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 48.1")]
+fn receives_a_backlog_that_follows_evicted_blobs() {
+    let mut simulation = Simulation::from_seed(4);
+    let [author, _holder, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let mut blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_sessions(35 * DAY, 35);
+    assert_eq!(simulation.count_stored_cells(laptop).data_cells, 0);
+    simulation.set_presence(author, Presence::Online);
+    blobs.extend(send_backlog(&mut simulation, author, 20_000));
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert!(
+        simulation.list_read_blobs(laptop) == blobs,
+        "known issue: 48.1"
+    );
+}

@@ -1,0 +1,16 @@
+# 48.1 A backlog above the free space stalls behind evicted blobs
+
+Open. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
+
+**Found by** the model that fixed that bug, from its design.
+
+**Symptom.** A device's oldest blobs were evicted, and the newer ones in its mailbox exceed its free space. It gets no blob until it has room for the mailbox. Nothing is lost.
+
+**Cause.** A device requests repair only once it is drained, and its portions stay orphans until the repair.
+
+By reading, two more cases need room for the whole mailbox. In a group of three or more, a device can prune a portion of an earlier epoch's mailbox only if that mailbox has the others' acknowledgments (the limit of 20.333).
+A browser states no free space, so there only `maxDatabaseBytes` causes portions.
+
+**Attempt.** None was built. A pass knows the lowest record of each stream in the mailbox, so it could request the range below that without a drain. It must then store no orphan, and the request must not count toward a loss report.
+
+**Test.** `portions::receives_a_backlog_that_follows_evicted_blobs`, an expected failure.

@@ -1,0 +1,24 @@
+# How a device takes a backlog that exceeds its free space
+
+**Problem.** [Bug 31.3](../bugs/bug-31.3-backlog-exceeds-free-space.md). A mailbox has no order, and the relay must not learn one. Only a message's first fragment names its record.
+
+| Option | Result |
+|---|---|
+| React to the first failed commit. | Rejected on paper. The storage is then full of acked fragments, which may be the only copy. |
+| Ack only usable data, and discard the rest on a full disk. | Rejected on paper. Every short sync on a slow link would lose its progress, with any free space. |
+| Put the sequence number into every cell. | Rejected on paper. It changes the cell, and helps no backlog that is stored already. |
+| Learn the order anew in each process. | Rejected by calculation. A command or a background task then downloads the rest twice per portion. |
+| **Ask the storage for its free space, skip what does not fit, and store the order.** | Built |
+
+A device with little space still takes a quarter of it at random, so a small backlog needs one download.
+
+**Measured** with `sorrel device recv` and `prune` in turn, 60 MiB of blobs and 40 MiB free, of which 8 MiB are the margin. The figures are the cells that the nodes pushed per stored cell, in one run each.
+They precede a last change that makes a portion up to an eighth larger.
+
+| Blob | 5 KB | 100 KB | 1 MiB | 10 MiB |
+|---|---|---|---|---|
+| Downloads | 3.6 | 3.1 | 3.1 | 4.2 |
+
+At 10 MiB a portion is one blob, because joining it takes its size again.
+
+**Wrong guess.** The simulator passed at once, and the first runs on SQLite delivered nothing at 5 KB and at 10 MiB. The model relay has no limit on unacked cells, and the simulated disk has no write-ahead log.
