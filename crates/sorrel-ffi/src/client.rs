@@ -250,11 +250,6 @@ impl Client {
         Ok(run_call(self.0.read_own_blobs(after, limit as usize)).await?)
     }
 
-    /// Counts the own blobs that `read_own_blobs` omits because they are pruned.
-    pub async fn count_pruned_own_blobs(&self) -> Result<u64, SorrelError> {
-        Ok(run_call(self.0.count_pruned_own_blobs()).await?)
-    }
-
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, SorrelError> {
         Ok(run_call(self.0.get_status()).await?.into())
@@ -339,16 +334,6 @@ impl Client {
     /// task. An offline client connects for the duration of the call.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, SorrelError> {
         Ok(run_timed_call(self.0.sync_once(time_limit)).await?.into())
-    }
-
-    /// Like `sync_once`, but it waits for silent members until `time_limit`.
-    pub async fn sync_until_complete(
-        &self,
-        time_limit: Duration,
-    ) -> Result<SyncOutcome, SorrelError> {
-        Ok(run_timed_call(self.0.sync_until_complete(time_limit))
-            .await?
-            .into())
     }
 
     /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.

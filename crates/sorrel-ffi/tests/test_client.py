@@ -100,10 +100,6 @@ async def test_delivers_blobs_once_and_in_order(tmp_path):
         members = {member.name: member for member in (await phone.get_status()).members}
         assert abs(time.time() - members["Läptop"].last_seen.timestamp()) < TIMEOUT.total_seconds()
 
-        assert await phone.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
-        assert await phone.count_pruned_own_blobs() == 0
-        pruned_count = await phone.prune(None)
-        assert await phone.count_pruned_own_blobs() == pruned_count == 3
         await laptop.prune(page[-1].cursor)
         assert [entry.content.seq for entry in await laptop.read_inbox()] == [3]
 
@@ -359,7 +355,7 @@ async def test_guards_removal_of_last_holder_and_reports_loss_when_forced(tmp_pa
         await assert_fails(removal, SorrelError.Retryable, ErrorKind.MISSING_BLOBS)
         await laptop.remove_device(phone_id, force=True)
 
-        assert await laptop.sync_until_complete(TIMEOUT) == SyncOutcome.SYNCED()
+        assert await laptop.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
         first, loss = await laptop.read_inbox()
         (own_blob,) = await phone.read_own_blobs(limit=1)
         assert first.content == InboxContent.BLOB(own_blob.id, phone_id, 1, b"first")

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use js_sys::{Array, JsString, Number, Reflect, Uint8Array};
 use sorrel_client::{
-    ArchiveCursor, ArchiveKey, BlobId, BlobSelector, ClientError, Cursor, DeviceError, DeviceId,
-    LinkCode, PushEndpoint, RecordId, RecoveryKey, RelayUrl, SendOptions, WebPushKeys,
+    BlobId, BlobSelector, Cursor, DeviceId, LinkCode, PushEndpoint, RecordId, RelayUrl,
+    SendOptions, WebPushKeys,
 };
 use wasm_bindgen::{JsCast, JsValue};
 
@@ -85,12 +85,6 @@ parse_with!(String => |value, name| {
     let text = require_type(value.as_string(), name, "a string")?;
     let is_exact = !text.contains('\u{fffd}') || JsString::from(value).is_valid_utf16();
     require_type(is_exact.then_some(text), name, "a string without a lone surrogate")
-});
-parse_with!(Uint8Array => |value, name| require_type(value.dyn_into().ok(), name, "a Uint8Array"));
-parse_with!(ArchiveCursor => |value, name| Ok(Self(Uint8Array::from_js(value, name)?.to_vec())));
-parse_with!(ArchiveKey, RecoveryKey => |value, name| {
-    let key = String::from_js(value, name)?.parse().map_err(DeviceError::from);
-    Ok(key.map_err(ClientError::from)?)
 });
 parse_with!(Arguments => |value, name| {
     require_type(value.is_object().then_some(Self(value)), name, "an object")

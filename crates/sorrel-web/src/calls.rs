@@ -1,8 +1,6 @@
 //! Maps the methods of the package's `Client` to those of the Rust client.
 
-use sorrel_client::{
-    ArchiveCursor, ArchiveKey, BlobSelector, Client, generate_recovery_key, unpack_blob,
-};
+use sorrel_client::{BlobSelector, Client, unpack_blob};
 use wasm_bindgen::JsValue;
 
 use crate::arguments::{Arguments, Parsed, TimeLimit};
@@ -52,20 +50,7 @@ pub async fn run_call(mut client: Client, method: &str, arguments: Arguments) ->
             arguments.read("after")?,
             arguments.read("limit")?
         )),
-        "countPrunedOwnBlobs" => call!(count_pruned_own_blobs()),
         "prune" => call!(prune(arguments.read("through")?)),
-        "generateRecoveryKey" => generate_recovery_key().to_string().to_js(),
-        "deriveArchiveKey" => arguments
-            .read::<ArchiveKey>("recoveryKey")?
-            .to_string()
-            .to_js(),
-        "exportArchive" => {
-            let after: Option<ArchiveCursor> = arguments.read("after")?;
-            call!(export_archive(
-                &arguments.read("archiveKey")?,
-                after.as_ref()
-            ))
-        }
         "getStatus" => call!(get_status()),
         "getDeviceName" => call!(get_device_name(arguments.read("deviceId")?)),
         "waitUntilAdded" => call!(wait_until_added()),
@@ -84,9 +69,6 @@ pub async fn run_call(mut client: Client, method: &str, arguments: Arguments) ->
         "waitUntilSafeToWipe" => call!(wait_until_safe_to_wipe(arguments.read("successor")?)),
         "takeRejectedChanges" => call!(take_rejected_changes()),
         "syncOnce" => call!(sync_once(arguments.read::<TimeLimit>("timeLimitMs")?.0)),
-        "syncUntilComplete" => call!(sync_until_complete(
-            arguments.read::<TimeLimit>("timeLimitMs")?.0
-        )),
         "flush" => call!(flush()),
         "setOnline" => call!(set_online(arguments.read("isOnline")?)),
         "setForeground" => call!(set_foreground(arguments.read("isForeground")?)),

@@ -11,7 +11,7 @@ use wasm_bindgen_futures::future_to_promise;
 use crate::arguments::Arguments;
 use crate::calls::run_call;
 use crate::error::CallError;
-use crate::options::{read_archive, read_config, read_options};
+use crate::options::{read_config, read_options};
 use crate::values::ToJs;
 
 /// The worker forwards events as they come, so the stream holds only those of a few commits.
@@ -30,7 +30,7 @@ pub struct Events(Mutex<EventStream>);
 
 #[wasm_bindgen]
 impl Device {
-    /// Opens the host's files. `mode` is `create`, `restore`, `link` or `open`. `location` names them in errors.
+    /// Opens the host's files. `mode` is `create`, `link` or `open`, and `location` names them in errors.
     pub async fn start(
         mode: String,
         location: String,
@@ -43,14 +43,9 @@ impl Device {
             Client::open(location, options).await?
         } else {
             let (relay_url, config) = (arguments.read("relayUrl")?, read_config(&arguments)?);
-            match mode.as_str() {
-                "create" => Client::create(location, &relay_url, config, options).await?,
-                "restore" => {
-                    let archive = read_archive(&arguments.read("archive")?)?;
-                    Client::create_from_archive(location, &relay_url, config, options, archive)
-                        .await?
-                }
-                _ => Client::link(location, &relay_url, config, options).await?,
+            match mode == "create" {
+                true => Client::create(location, &relay_url, config, options).await?,
+                false => Client::link(location, &relay_url, config, options).await?,
             }
         };
         let progress = client.watch_progress().into();

@@ -1,13 +1,8 @@
 //! The options with which a device is created and opened.
 
-use std::collections::HashMap;
-use std::sync::Arc;
-
 use bytes::Bytes;
-use js_sys::{Function, Promise, Uint8Array};
-use sorrel_client::{
-    Archive, ClientOptions, CreditSource, DEFAULT_RELEASE_AFTER, DeviceConfig, StorageKey,
-};
+use js_sys::{Function, Promise};
+use sorrel_client::{ClientOptions, CreditSource, DEFAULT_RELEASE_AFTER, DeviceConfig, StorageKey};
 use tokio::sync::{mpsc, oneshot};
 use wasm_bindgen::JsValue;
 use wasm_bindgen_futures::{JsFuture, spawn_local};
@@ -21,28 +16,6 @@ pub fn read_config(arguments: &Arguments) -> Parsed<DeviceConfig> {
     Ok(DeviceConfig {
         name: arguments.read("name")?,
         release_after: release_after.unwrap_or(DEFAULT_RELEASE_AFTER),
-    })
-}
-
-/// The segments stay in JavaScript's memory, because that of the module never shrinks.
-pub fn read_archive(arguments: &Arguments) -> Parsed<Archive> {
-    let (mut segment_names, mut segments) = (Vec::new(), HashMap::<String, Uint8Array>::new());
-    for segment in arguments.read::<Vec<Arguments>>("segments")? {
-        let name: String = segment.read("name")?;
-        if segments
-            .insert(name.clone(), segment.read("data")?)
-            .is_some()
-        {
-            let cause = format_args!("name={name:?} is listed twice");
-            return Err(CallError::from_invalid_argument("segments", cause));
-        }
-        segment_names.push(name);
-    }
-    Ok(Archive {
-        key: arguments.read("recoveryKey")?,
-        segment_names,
-        read_segment: Arc::new(move |name| Ok(segments[name].to_vec())),
-        allows_missing: arguments.read_flag("allowsMissing")?,
     })
 }
 

@@ -1,10 +1,10 @@
 //! The JavaScript form of each of the client's types.
 
 use sorrel_client::{
-    ArchiveCursor, BlobId, BlobState, ChangeId, ClientError, ClientEvent, ConnectionState, Cursor,
-    DeviceId, ErrorKind, Event, InboxContent, InboxEntry, LinkCode, LossCause, MemberStatus,
-    OwnBlob, Progress, PushState, RecordId, RefusalReason, RejectedChange, Rejection,
-    RequestedChange, Segment, SendReceipt, Status, SyncOutcome, SyncPhase, WaitCause,
+    BlobId, BlobState, ChangeId, ClientError, ClientEvent, ConnectionState, Cursor, DeviceId,
+    ErrorKind, Event, InboxContent, InboxEntry, LinkCode, LossCause, MemberStatus, OwnBlob,
+    Progress, PushState, RecordId, RefusalReason, RejectedChange, Rejection, RequestedChange,
+    SendReceipt, Status, SyncOutcome, SyncPhase, WaitCause,
 };
 use wasm_bindgen::JsValue;
 
@@ -17,7 +17,6 @@ convert_with!(Cursor, DeviceId, LinkCode, RecordId, Rejection => |value| value.t
 convert_with!(BlobState, ErrorKind, LossCause, RefusalReason, WaitCause => |variant| {
     convert_name(&format!("{variant:?}"))
 });
-convert_with!(ArchiveCursor => |cursor| js_sys::Uint8Array::from(&cursor.0[..]));
 // No call takes the ID of a change, so its event omits it.
 convert_with!(ChangeId => |_| JsValue::UNDEFINED);
 convert_with!(Result<(), Rejection> => |result| result.clone().err().to_js());
@@ -38,7 +37,6 @@ convert_struct!(OwnBlob {
     data
 });
 convert_struct!(InboxEntry { cursor, content });
-convert_struct!(Segment { name, data, cursor });
 convert_struct!(RequestedChange {
     device_id,
     is_addition,

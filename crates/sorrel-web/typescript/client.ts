@@ -1,7 +1,6 @@
 import { SorrelError } from "./error.js";
 import type { Session } from "./session.js";
 import type {
-  ArchiveSegment,
   BlobData,
   BlobId,
   BlobState,
@@ -151,32 +150,9 @@ export class DeviceClient {
     return this.#call("readOwnBlobs", { after: after && { sender: after.sender, seq: after.seq }, limit });
   }
 
-  /** Counts the own blobs that `readOwnBlobs` omits because they are pruned. */
-  countPrunedOwnBlobs(): Promise<number> {
-    return this.#call("countPrunedOwnBlobs");
-  }
-
   /** Deletes the inbox entries up to `through`, and the blobs that every member has. Returns their number. */
   prune(through?: Cursor): Promise<number> {
     return this.#call("prune", { through });
-  }
-
-  /** Returns a new recovery key. The user writes it down, and the app stores only its archive key. */
-  generateRecoveryKey(): Promise<string> {
-    return this.#call("generateRecoveryKey");
-  }
-
-  /** Returns the key with which devices export. It cannot read the archive. */
-  deriveArchiveKey(recoveryKey: string): Promise<string> {
-    return this.#call("deriveArchiveKey", { recoveryKey });
-  }
-
-  /**
-   * Returns the next segment of the archive, or `undefined` if the cursor `after` covers everything. Store
-   * the segment, then its cursor, and call again. Export before you prune.
-   */
-  exportArchive(archiveKey: string, after?: Uint8Array): Promise<ArchiveSegment | undefined> {
-    return this.#call("exportArchive", { archiveKey, after: after && copyData(after) });
   }
 
   getStatus(): Promise<Status> {
@@ -220,11 +196,6 @@ export class DeviceClient {
   /** Syncs until what was due at the call is done. An offline client connects for the duration of the call. */
   syncOnce(timeLimitMs: number): Promise<SyncOutcome> {
     return this.#call("syncOnce", { timeLimitMs });
-  }
-
-  /** Like `syncOnce`, but it waits for silent members until the time limit. */
-  syncUntilComplete(timeLimitMs: number): Promise<SyncOutcome> {
-    return this.#call("syncUntilComplete", { timeLimitMs });
   }
 
   /** Waits until the mailbox is drained, and the relay has answered everything that was due for upload. */

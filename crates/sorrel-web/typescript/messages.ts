@@ -1,9 +1,9 @@
 /** The messages between a client and the worker that has the device open. */
 
-import type { ClientEvent, ErrorDetails, Progress, RestoreOptions } from "./types.js";
+import type { ClientEvent, CreateOptions, ErrorDetails, Progress } from "./types.js";
 
-export type StartMode = "create" | "restore" | "link" | "open";
-export type StartOptions = Partial<Omit<RestoreOptions, "creditSource">>;
+export type StartMode = "create" | "link" | "open";
+export type StartOptions = Partial<Omit<CreateOptions, "creditSource">>;
 
 /** What one client wants. The device is online or in the foreground if any of its clients is. */
 export interface Preferences {

@@ -5,7 +5,6 @@ import type {
   Preferences,
   Request,
   StartMode,
-  StartOptions,
   StartResult,
   Transport,
   TransportFactory,
@@ -32,7 +31,7 @@ export class Session implements TransportListener {
   /** Why the session has ended. */
   failure: SorrelError | undefined;
   readonly #transport: Transport;
-  #options: ClientOptions & StartOptions;
+  readonly #options: ClientOptions;
   readonly #preferences: Preferences;
   /** In the order of their IDs. */
   readonly #pendingRequests = new Map<number, PendingRequest>();
@@ -129,8 +128,6 @@ export class Session implements TransportListener {
   #handleStarted(result: StartResult): void {
     const isFirstWorker = this.progress === undefined;
     [this.#mode, this.#isReady] = ["open", true];
-    // A later worker only opens the device, and the segments can be large.
-    this.#options = { ...this.#options, archive: undefined };
     for (const [id, pending] of this.#pendingRequests) this.#postRequest(id, pending);
     this.#publishProgress(result.progress);
     this.updatePreferences({}).then(

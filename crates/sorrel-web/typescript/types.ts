@@ -36,27 +36,6 @@ export interface CreateOptions extends ClientOptions {
   releaseAfterMs?: number;
 }
 
-/** How to create a device whose inbox has the blobs of an archive. */
-export interface RestoreOptions extends CreateOptions {
-  archive: {
-    /** The text that the user has written down. */
-    recoveryKey: string;
-    /** In any order. The order of their export is the fastest. */
-    segments: Omit<ArchiveSegment, "cursor">[];
-    /** Restore although a segment is missing. Its blobs are then reported as lost. */
-    allowsMissing?: boolean;
-  };
-}
-
-/** One file of an archive. */
-export interface ArchiveSegment {
-  /** A file name that no other segment has. */
-  name: string;
-  data: Uint8Array;
-  /** Store it once `data` is stored, and pass it to the next export. */
-  cursor: Uint8Array;
-}
-
 export interface SendOptions {
   /** If it was used before, nothing is sent, and the receipt describes the earlier blob. */
   key?: string;

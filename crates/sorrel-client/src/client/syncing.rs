@@ -53,6 +53,8 @@ impl Client {
 
     /// Like [`Self::sync_once`], but it waits for silent members until `time_limit`. Repeating that call
     /// instead may never end, because each repetition also waits for the blobs that were sent since.
+    /// It serves `sorrel device recv`, and is not part of the API.
+    #[doc(hidden)]
     pub async fn sync_until_complete(
         &self,
         time_limit: Duration,

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
-import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -93,70 +93,6 @@ export function defineScenarios(startApp) {
     assert.deepEqual(await readTexts(app, 4), ["deletion", "deletion", "erased", "deletion"]);
   });
 
-  test("exports an archive that it and a native device restore", TEST_OPTIONS, async (context) => {
-    const { directory, manifest, phone } = await createGroup(context);
-    const app = await startApp(context, directory);
-    await joinGroup(app, phone, manifest.web_url);
-    await phone.sendBlobs(["phone 0", "phone 1"]);
-    await readTexts(app, 2);
-    const { recoveryKey, otherKey, segments } = await app.run(async ({ client }) => {
-      const recoveryKey = await client.generateRecoveryKey();
-      const archiveKey = await client.deriveArchiveKey(recoveryKey);
-      /** @type {import("../../dist/types.js").ArchiveSegment[]} */
-      const segments = [];
-      for (const text of ["web 0", "web 1"]) {
-        await client.send(text);
-        const exportNext = () => client.exportArchive(archiveKey, segments.at(-1)?.cursor);
-        for (let segment = await exportNext(); segment; segment = await exportNext()) segments.push(segment);
-      }
-      return { recoveryKey, otherKey: await client.generateRecoveryKey(), segments };
-    });
-    assert.equal(segments.length, 2);
-
-    const restoredApp = await startApp(context, createDirectory());
-    /** @param {import("../../dist/types.js").RestoreOptions["archive"]} archive */
-    const restoreArchive = (archive) =>
-      restoredApp.run(
-        async (app, { location, ...options }) => {
-          try {
-            app.client = await app.Client.createFromArchive(location, { ...app.options, ...options, name: "New" });
-            return "restored";
-          } catch (error) {
-            return /** @type {any} */ (error).kind;
-          }
-        },
-        { location: restoredApp.location, relayUrl: manifest.web_url, archive },
-      );
-    assert.equal(await restoreArchive({ recoveryKey: otherKey, segments }), "invalidArchive");
-    assert.equal(await restoreArchive({ recoveryKey, segments: segments.slice(1) }), "invalidArchive");
-    assert.equal(await restoreArchive({ recoveryKey, segments: [...segments, ...segments] }), "invalidArgument");
-    assert.equal(await openDevice(restoredApp), "deviceNotFound");
-    assert.equal(await restoreArchive({ recoveryKey, segments: [...segments].reverse() }), "restored");
-    const expectedTexts = ["phone 0", "phone 1", "web 0", "web 1"];
-    // The order across senders is not defined, and the sort is stable.
-    const sortBySender = (/** @type {string[]} */ texts) => texts.sort((a, b) => a.charCodeAt(0) - b.charCodeAt(0));
-    assert.deepEqual(sortBySender(await readTexts(restoredApp, 5)), ["lostHistory", ...expectedTexts]);
-
-    const [archiveDirectory, keyFile] = [join(directory, "archive"), join(directory, "recovery-key")];
-    mkdirSync(archiveDirectory);
-    for (const { name, data } of segments) writeFileSync(join(archiveDirectory, name), data);
-    writeFileSync(keyFile, recoveryKey);
-    const laptop = new NativeDevice(context, join(directory, "laptop"));
-    await laptop.runCommand(
-      "create",
-      "--relay",
-      manifest.url,
-      "--from-archive",
-      archiveDirectory,
-      "--key-file",
-      keyFile,
-    );
-    laptop.start();
-    await waitUntil(context, () => laptop.listEvents("lost").length > 0);
-    const nativeTexts = laptop.listEvents("blob").map(({ data }) => atob(data));
-    assert.deepEqual(sortBySender(nativeTexts), expectedTexts);
-  });
-
   test("refuses arguments whose key or time limit it would drop", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const app = await startApp(context, directory);
@@ -203,9 +139,7 @@ export function defineScenarios(startApp) {
     await openDevice(app);
     assert.equal((await app.run(({ client }) => client.syncOnce(300_000))).type, "waiting");
 
-    const outcome = app.run(({ client }) => client.syncUntilComplete(600_000));
     laptop.start();
-    assert.equal((await outcome).type, "synced");
     assert.deepEqual(await readTexts(app, 50), texts);
   });
 
@@ -241,7 +175,6 @@ export function defineScenarios(startApp) {
     const [echo = ""] = await phone.receiveBlobs(webId, 1);
     assert.equal(createHash("sha256").update(echo).digest("hex"), createHash("sha256").update(blob).digest("hex"));
     assert.equal(prunedCount, 20_002);
-    assert.equal(await app.run(({ client }) => client.countPrunedOwnBlobs()), 1);
   });
 
   test("founds a group on a relay with credits, and reports events and errors", TEST_OPTIONS, async (context) => {

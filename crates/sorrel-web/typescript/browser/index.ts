@@ -4,7 +4,7 @@ import { DeviceClient } from "../client.js";
 import { SorrelError } from "../error.js";
 import type { StartMode } from "../messages.js";
 import { Session } from "../session.js";
-import type { ClientOptions, CreateOptions, RestoreOptions } from "../types.js";
+import type { ClientOptions, CreateOptions } from "../types.js";
 import { getLeaderLockName } from "./election.js";
 import { eraseStorage } from "./storage.js";
 import { startTransport } from "./transport.js";
@@ -17,11 +17,6 @@ export class Client extends DeviceClient {
   /** Creates a device and a new group under `storageName`, which must not hold a device. */
   static create(storageName: string, options: CreateOptions): Promise<Client> {
     return startClient(storageName, "create", options);
-  }
-
-  /** Like `create`, with the blobs of an archive in the inbox. It checks every segment first. */
-  static createFromArchive(storageName: string, options: RestoreOptions): Promise<Client> {
-    return startClient(storageName, "restore", options);
   }
 
   /** Creates a device that waits until a member adds its link code. */

@@ -7,7 +7,7 @@ import { DeviceClient } from "../client.js";
 import { describeError, SorrelError } from "../error.js";
 import type { StartMode, Transport, TransportListener } from "../messages.js";
 import { Session } from "../session.js";
-import type { ClientOptions, CreateOptions, RestoreOptions } from "../types.js";
+import type { ClientOptions, CreateOptions } from "../types.js";
 
 export type * from "../types.js";
 export { SorrelError };
@@ -22,11 +22,6 @@ export class Client extends DeviceClient {
   /** Creates a device and a new group in `directory`, which must not hold a device. */
   static create(directory: string, options: CreateOptions & KeyOption): Promise<Client> {
     return startClient(directory, "create", options);
-  }
-
-  /** Like `create`, with the blobs of an archive in the inbox. It checks every segment first. */
-  static createFromArchive(directory: string, options: RestoreOptions & KeyOption): Promise<Client> {
-    return startClient(directory, "restore", options);
   }
 
   /** Creates a device that waits until a member adds its link code. */
