@@ -32,7 +32,7 @@ export class BufferedFile implements DeviceFile {
       const byteCount = this.#file.read(buffer, offset);
       if (byteCount === buffer.length) return byteCount;
     }
-    this.#applyWrites();
+    this.applyWrites();
     return this.#file.read(buffer, offset);
   }
 
@@ -40,12 +40,12 @@ export class BufferedFile implements DeviceFile {
     this.#writes.push({ index: this.#writes.length, offset, bytes: buffer.slice() });
     this.#pendingBytes += buffer.length;
     this.#firstOffset = Math.min(this.#firstOffset, offset);
-    if (this.#pendingBytes >= MAX_PENDING_BYTES) this.#applyWrites();
+    if (this.#pendingBytes >= MAX_PENDING_BYTES) this.applyWrites();
     return buffer.length;
   }
 
   truncate(sizeBytes: number): void {
-    this.#applyWrites();
+    this.applyWrites();
     this.#file.truncate(sizeBytes);
   }
 
@@ -54,16 +54,14 @@ export class BufferedFile implements DeviceFile {
   }
 
   flush(): void {
-    this.#applyWrites();
+    this.applyWrites();
     this.#file.flush();
   }
 
-  /** Bytes that were never flushed belong to no commit. */
-  close(): void {
-    this.#file.close();
-  }
+  /** The storage closes the file itself. Bytes that were never flushed belong to no commit. */
+  close(): void {}
 
-  #applyWrites(): void {
+  applyWrites(): void {
     const writes = this.#writes;
     [this.#writes, this.#pendingBytes, this.#firstOffset] = [[], 0, Number.POSITIVE_INFINITY];
     for (const { start, end, members } of groupAdjacentWrites(writes)) {

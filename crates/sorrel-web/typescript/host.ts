@@ -5,7 +5,10 @@ import type { StartMode } from "./messages.js";
 
 export const FILE_NAMES = ["device.db", "device.db-journal", "device.db-wal"];
 
-/** Every method blocks. On a full disk it throws an error named `QuotaExceededError`. */
+/**
+ * Every method blocks. The module knows errors by their names: `QuotaExceededError` on a full disk, `NotFoundError`,
+ * `InvalidModificationError` if a new file exists, and `NotSupportedError`.
+ */
 export interface DeviceFile {
   /** Returns the number of bytes, which is less than the buffer's only at the end of the file. */
   read(buffer: Uint8Array, offset: number): number;
@@ -17,13 +20,33 @@ export interface DeviceFile {
   close(): void;
 }
 
+/** The operations with which the module detects copies and keeps space free. They behave like `DeviceFile`'s. */
+export interface DeviceDirectory {
+  openFile(name: string, shouldCreate: boolean, mustBeNew: boolean): DeviceFile;
+  readStatus(name: string): FileStatus;
+  setModificationTime(name: string, timeMs: number): void;
+  removeFile(name: string): void;
+  syncDirectory(): void;
+  /** Returns a text that differs in a copy of the files. */
+  readDatabaseId(): string;
+  /** `linuxType` is `f_type` of Linux's `statfs`. */
+  readVolume(): { freeBytes: number; totalBytes: number; linuxType: number | undefined };
+}
+
+interface FileStatus {
+  fileIndex: number;
+  changeTimeMs: number;
+  modificationTimeMs: number;
+  sizeBytes: number;
+  allocatedBytes: number;
+}
+
 /** A device's files, to which this worker has exclusive access. */
 export interface DeviceStorage {
   /** By the names of `FILE_NAMES`. */
   files: Map<string, DeviceFile>;
   storageKey: Uint8Array | undefined;
-  /** A text that differs in a copy of the files, if the platform can tell. */
-  instanceId: string | undefined;
+  directory: DeviceDirectory;
   /** Follows the first commit of a new device, and every opening. */
   confirmDevice(): Promise<void>;
   close(): Promise<void>;
@@ -40,13 +63,17 @@ export interface Platform {
 
 export function installHost(platform: Platform, storage: DeviceStorage): void {
   const files = new Map(FILE_NAMES.map((name) => [name, new BufferedFile(storage.files.get(name) as DeviceFile)]));
+  const { directory } = storage;
   const sorrelHost = {
-    getFile(name: string): DeviceFile {
+    ...directory,
+    getDatabaseFile(name: string): BufferedFile {
       const file = files.get(name);
       if (!file) throw new Error(`fileName=${name} is not one of the device's files`);
       return file;
     },
-    getInstanceId: () => storage.instanceId,
+    openFile: (name: string, shouldCreate: boolean, mustBeNew: boolean) =>
+      files.get(name) ?? directory.openFile(name, shouldCreate, mustBeNew),
+    readFileSize: (name: string) => files.get(name)?.getSize() ?? directory.readStatus(name).sizeBytes,
     waitForNextTask: platform.waitForNextTask,
   };
   Object.assign(globalThis, { sorrelHost });

@@ -1,4 +1,4 @@
-//! What the transactions of both backends share.
+//! Transactions that only read.
 
 use sorrel_sync::StorageError;
 

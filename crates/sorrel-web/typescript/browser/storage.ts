@@ -1,7 +1,7 @@
 /** A device's files in the origin private file system. The caller holds the leader lock. */
 
 import { SorrelError } from "../error.js";
-import { type DeviceFile, type DeviceStorage, FILE_NAMES } from "../host.js";
+import { type DeviceDirectory, type DeviceFile, type DeviceStorage, FILE_NAMES } from "../host.js";
 import type { StartMode } from "../messages.js";
 import {
   type DeviceRecord,
@@ -21,6 +21,21 @@ const FILE_RETRY_DELAY_MS = 20;
 interface SyncAccessHandle extends Omit<DeviceFile, "read" | "write"> {
   read(buffer: Uint8Array, options: { at: number }): number;
   write(buffer: Uint8Array, options: { at: number }): number;
+}
+
+/** A browser opens, lists and measures only asynchronously, so no file exists except those of `FILE_NAMES`. */
+const DIRECTORY: DeviceDirectory = {
+  openFile: (_, shouldCreate) => throwError(shouldCreate ? "NotSupportedError" : "NotFoundError"),
+  readStatus: (name) => throwError(FILE_NAMES.includes(name) ? "NotSupportedError" : "NotFoundError"),
+  setModificationTime: () => throwError("NotSupportedError"),
+  removeFile: () => throwError("NotFoundError"),
+  syncDirectory: () => {},
+  readDatabaseId: () => throwError("NotSupportedError"),
+  readVolume: () => throwError("NotSupportedError"),
+};
+
+function throwError(name: string): never {
+  throw new DOMException("a browser has only the database's files", name);
 }
 
 /** `reportLoss` is called if the browser deletes the origin's data while the device is open. */
@@ -60,7 +75,7 @@ export async function openStorage(
     const confirmDevice = async () => {
       if (!record?.isCommitted) await writeRecord(keyStore, { ...record, isCommitted: true });
     };
-    return { files, storageKey, instanceId: undefined, confirmDevice, close };
+    return { files, storageKey, directory: DIRECTORY, confirmDevice, close };
   } catch (error) {
     await close();
     throw error;

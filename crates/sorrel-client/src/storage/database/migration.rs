@@ -1,7 +1,7 @@
 //! The upgrade of a database from schema versions 1 and 2, whose entries are readable as they are.
 //!
 //! Version 1 has no checksums. Version 2 has them, and their digest, for the entries that were written since.
-//! Neither has the copy of the keys.
+//! Neither has the copy of the keys. A database of the npm package 0.4.0 lacks only the digest.
 
 use std::time::Duration;
 
@@ -90,7 +90,7 @@ impl SqliteStorage {
         const UPGRADE: &str =
             "ALTER TABLE entries ADD COLUMN checksum INTEGER; PRAGMA user_version = 2";
         match self.query_value("PRAGMA user_version")? {
-            1 => self
+            1 if !self.is_migrated() => self
                 .connection
                 .execute_batch(UPGRADE)
                 .map_err(convert_error),

@@ -1,11 +1,11 @@
 //! The ID of a file, which a rename keeps and a copy does not.
 
+use std::io;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
-use std::{fs, io};
 
-use crate::storage::native::files::is_lack_of_space;
-use crate::storage::native::os::{self, FileStatus};
+use crate::storage::database::files::is_lack_of_space;
+use crate::storage::database::os::{self, FileStatus, fs};
 
 /// Above the blocks that extended attributes, such as a security label, add to a file.
 const ALLOCATED_BYTES: u64 = 64 << 10;
@@ -44,6 +44,14 @@ impl Evidence {
         build_file_id(status.file_index, self.find_value(status).unwrap_or(0))
     }
 }
+
+#[cfg(not(target_family = "wasm"))]
+pub(super) fn read_database_id(path: &Path) -> io::Result<u128> {
+    Ok(Evidence::BirthTime.compute_file_id(&os::read_file_status(path)?))
+}
+
+#[cfg(target_family = "wasm")]
+pub(super) use os::read_database_id;
 
 pub(super) fn build_file_id(inode_number: u64, evidence_value: u128) -> u128 {
     evidence_value << 64 | u128::from(inode_number)

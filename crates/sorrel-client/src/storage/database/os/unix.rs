@@ -128,11 +128,8 @@ pub fn is_read_error(error: &io::Error) -> bool {
 /// Returns false if the file system of `path` is known to put new bytes into new blocks.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 pub fn is_overwritten_in_place(path: &Path) -> bool {
-    const BTRFS: u32 = 0x9123_683e;
-    const F2FS: u32 = 0xf2f5_2010;
-    const ZFS: u32 = 0x2fc1_2fc1;
     !rustix::fs::statfs(path)
-        .is_ok_and(|statistics| matches!(statistics.f_type as u32, BTRFS | F2FS | ZFS))
+        .is_ok_and(|statistics| super::is_copy_on_write(statistics.f_type as u32))
 }
 
 /// APFS puts new bytes into new blocks.

@@ -1,10 +1,10 @@
 //! Syncing the write-ahead log.
 
-use std::fs::File;
 use std::io;
 
 use sorrel_sync::StorageError;
 
+use super::os::fs::File;
 use super::{SqliteStorage, files};
 
 impl SqliteStorage {

@@ -5,8 +5,8 @@
 
 use sorrel_sync::StorageError;
 
-use crate::storage::native::structure_check::is_intact;
-use crate::storage::native::{SqliteStorage, convert_error};
+use crate::storage::database::structure_check::is_intact;
+use crate::storage::database::{SqliteStorage, convert_error};
 
 pub(in crate::storage) const CREATE_DIGEST: &str = "
     CREATE TABLE IF NOT EXISTS digest AS
@@ -35,12 +35,16 @@ const CHECK_KEY_COPY: &str = "
 ";
 
 impl SqliteStorage {
+    pub(in crate::storage) fn has_digest(&self) -> Result<bool, StorageError> {
+        self.query_value(HAS_DIGEST)
+    }
+
     /// Reads the whole database, and fails unless it is the result of one commit. Without a digest, as before
     /// release 0.3.0, only its structure can show that.
     pub(super) fn verify_database(&self) -> Result<(), StorageError> {
         let result = (self.write_lock).retry_while_busy(|| is_intact(&self.connection));
         if result.map_err(convert_error)?
-            && (!self.query_value::<bool>(HAS_DIGEST)? || self.query_value(CHECK_SUM)?)
+            && (!self.has_digest()? || self.query_value(CHECK_SUM)?)
             && (!self.is_migrated() || self.query_value(CHECK_KEY_COPY)?)
         {
             return Ok(());

@@ -49,7 +49,7 @@ enum Divergence {
 }
 
 impl CopyDetection {
-    pub fn get_instance_id(&self) -> u128 {
+    pub fn get_instance_id(&self) -> Option<u128> {
         self.instance.id
     }
 

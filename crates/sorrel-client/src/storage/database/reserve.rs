@@ -3,7 +3,6 @@
 //!
 //! The file has no content, and every operation on it may fail without harm.
 
-use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
@@ -11,6 +10,7 @@ use sorrel_sync::StorageError;
 
 use super::SqliteStorage;
 use super::files::{DATABASE_FILE_NAME, allow_absence, write_zeros};
+use super::os::fs::{self, File};
 use super::os::{allocate_file, build_private_options, read_disk_space, read_file_status};
 
 const RESERVE_FILE_NAME: &str = "device.reserve";

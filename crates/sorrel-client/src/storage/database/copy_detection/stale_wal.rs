@@ -1,10 +1,9 @@
 //! Discards a write-ahead log that does not belong to the database beside it.
 //!
-//! A closed directory has no log. A backup that is copied over the directory of a killed process
+//! A closed directory has no log, or an empty one. A backup that is copied over the directory of a killed process
 //! therefore leaves that process's log in place, and SQLite would mix the pages of both states. Without
 //! the log, the directory is exactly the backup.
 
-use std::fs::OpenOptions;
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -15,10 +14,11 @@ use rusqlite::{Connection, OpenFlags};
 use sorrel_sync::StorageError;
 
 use super::commit_id::CommitId;
-use crate::storage::native::structure_check::{is_corrupt, is_intact};
-use crate::storage::native::wal_file::read_wal_summary;
-use crate::storage::native::write_lock::is_lock_conflict;
-use crate::storage::native::{OpenError, convert_error, files, wrap_io_error};
+use crate::storage::database::os::{self, fs::OpenOptions};
+use crate::storage::database::structure_check::{is_corrupt, is_intact};
+use crate::storage::database::wal_file::read_wal_summary;
+use crate::storage::database::write_lock::is_lock_conflict;
+use crate::storage::database::{OpenError, convert_error, files, wrap_io_error};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -65,7 +65,7 @@ pub(in crate::storage) fn discard_stale_wal(
 }
 
 fn try_discard_stale_wal(directory: &Path) -> Result<(), CheckError> {
-    let database_path = std::path::absolute(directory.join(files::DATABASE_FILE_NAME))?;
+    let database_path = os::resolve_path(directory.join(files::DATABASE_FILE_NAME))?;
     let wal_path = directory.join(files::WAL_FILE_NAME);
     if files::read_file_size(&wal_path)?.unwrap_or(0) == 0 {
         return Ok(());
@@ -116,7 +116,7 @@ fn is_stale(
 
 /// The connection changes neither file.
 fn connect_with_wal(database_path: &Path) -> rusqlite::Result<Connection> {
-    let connection = Connection::open_with_flags(database_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection = os::open_connection(database_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.busy_timeout(Duration::ZERO)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     Ok(connection)
@@ -128,5 +128,5 @@ fn connect_without_wal(database_path: &Path) -> rusqlite::Result<Connection> {
     let bytes = database_path.as_os_str().as_encoded_bytes().iter();
     let escaped_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    Connection::open_with_flags(format!("file:{escaped_path}?immutable=1"), flags)
+    os::open_connection(format!("file:{escaped_path}?immutable=1"), flags)
 }

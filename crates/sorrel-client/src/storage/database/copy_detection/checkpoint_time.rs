@@ -2,17 +2,18 @@
 //!
 //! No program can set a file's change time. After each checkpoint, the database's change time is stored as
 //! the modification time of an empty file, which needs neither space nor an fsync. A kill in between, a
-//! power loss or a `chmod` only causes a needless verification.
+//! power loss or a `chmod` only causes a needless verification. A browser has no change time, and so
+//! verifies the database whenever it opens it.
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::time::SystemTime;
 
 use sorrel_sync::StorageError;
 
-use crate::storage::native::files;
-use crate::storage::native::os::{LockKind, read_file_status, try_lock_file, unlock_file};
+use crate::storage::database::files;
+use crate::storage::database::os::fs::File;
+use crate::storage::database::os::{LockKind, read_file_status, try_lock_file, unlock_file};
 
 const TIME_FILE_NAME: &str = "device.checkpoint";
 

@@ -18,10 +18,12 @@ impl SqliteStorage {
             self.limit_wal_size();
             return Ok(());
         };
-        self.roll_back_transaction();
         let is_io_error = error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure);
+        // Further system calls would replace the error number.
+        let error = convert_error(error);
+        self.roll_back_transaction();
         let may_be_recovered = is_io_error && !self.invalidate_failed_commit();
-        Err(match convert_error(error) {
+        Err(match error {
             StorageError::Backend(cause) if may_be_recovered => {
                 let message = format!("{cause}; the change may still take effect after a crash");
                 StorageError::Backend(message.into())

@@ -2,13 +2,13 @@
 //!
 //! A truncated file leaves its bytes in the freed blocks. So the log is first overwritten with zeros.
 
-use std::fs::File;
 use std::io;
 use std::time::Duration;
 
 use sorrel_sync::StorageError;
 
 use super::copy_detection::record_checkpoint;
+use super::os::fs::{self, File};
 use super::wal_file::read_wal_summary;
 use super::write_lock::is_busy;
 use super::{PAGE_BYTES, SqliteStorage, files, os};
@@ -21,7 +21,7 @@ impl SqliteStorage {
     /// Returns whether the write-ahead log is empty. If not, a deleted value can remain in it, or in
     /// the database page that it replaces.
     pub fn is_wal_empty(&self) -> bool {
-        std::fs::metadata(&self.wal_path).is_ok_and(|metadata| metadata.len() == 0)
+        fs::metadata(&self.wal_path).is_ok_and(|metadata| metadata.len() == 0)
     }
 
     /// Moves the write-ahead log into the database, erases and truncates it, and returns whether it did.

@@ -6,7 +6,7 @@
 
 use rand::RngExt;
 
-use crate::storage::native::SqliteStorage;
+use crate::storage::database::SqliteStorage;
 
 const RANDOM_MASK: i32 = (1 << 12) - 1;
 

@@ -4,6 +4,7 @@
 //! exist, and an empty one counts as absent.
 
 use std::cell::Cell;
+use std::io;
 use std::sync::Once;
 
 use sqlite_wasm_rs::WasmOsCallback;
@@ -12,45 +13,12 @@ use sqlite_wasm_rs::vfs::{
     SQLiteIoMethods, SQLiteVfs, SyncOptions, VfsError, VfsErrorCode, VfsFile, VfsResult, VfsStore,
     register_vfs,
 };
-use wasm_bindgen::prelude::*;
+use wasm_bindgen::JsValue;
 
-use crate::platform::describe_exception;
-
-/// It differs from a native device's, whose directory has other locks.
-pub(in crate::storage) const DATABASE_FILE_NAME: &str = "device.db";
-
-const WAL_FILE_NAME: &str = "device.db-wal";
-
-#[wasm_bindgen]
-extern "C" {
-    /// A `DeviceFile` of the npm package.
-    type HostFile;
-
-    #[wasm_bindgen(js_namespace = sorrelHost, js_name = getFile, catch)]
-    fn get_file(name: &str) -> Result<HostFile, JsValue>;
-
-    /// Returns a text that differs in a copy of the files, if the host can tell.
-    #[wasm_bindgen(js_namespace = sorrelHost, js_name = getInstanceId)]
-    fn get_instance_id() -> Option<String>;
-
-    #[wasm_bindgen(method, js_name = read, catch)]
-    fn read_at(this: &HostFile, buffer: &mut [u8], offset: f64) -> Result<usize, JsValue>;
-
-    #[wasm_bindgen(method, js_name = write, catch)]
-    fn write_at(this: &HostFile, buffer: &[u8], offset: f64) -> Result<usize, JsValue>;
-
-    #[wasm_bindgen(method, js_name = truncate, catch)]
-    fn set_size(this: &HostFile, size_bytes: f64) -> Result<(), JsValue>;
-
-    #[wasm_bindgen(method, js_name = getSize, catch)]
-    fn get_size(this: &HostFile) -> Result<f64, JsValue>;
-
-    #[wasm_bindgen(method, catch)]
-    fn flush(this: &HostFile) -> Result<(), JsValue>;
-}
+use super::host::{self, DatabaseFile, convert_exception};
 
 thread_local! {
-    static LAST_ERROR: Cell<Option<String>> = const { Cell::new(None) };
+    static LAST_ERROR: Cell<Option<io::Error>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,28 +35,20 @@ pub(super) fn register_file_system() {
     });
 }
 
-pub(super) fn compute_instance_id() -> Option<u128> {
-    let hash = blake3::hash(get_instance_id()?.as_bytes());
-    Some(u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]))
-}
-
-pub(super) fn is_wal_empty() -> bool {
-    matches!(
-        FileSystem::access(&(), WAL_FILE_NAME, AccessMode::Exists),
-        Ok(false)
-    )
-}
-
 /// Returns the host's last exception, which SQLite's errors omit.
-pub(super) fn take_last_error() -> Option<String> {
-    LAST_ERROR.take()
+pub fn take_last_error() -> io::Error {
+    LAST_ERROR.take().unwrap_or(io::ErrorKind::Other.into())
 }
 
+/// Like SQLite's file system for Unix, it reports only a failed write as a full disk. So a failed flush,
+/// after which the log may hold the whole commit, is always an I/O error.
 fn convert_result<T>(result: Result<T, JsValue>, code: VfsErrorCode) -> VfsResult<T> {
     result.map_err(|exception| {
-        let message = describe_exception(&exception);
-        let is_full = message.starts_with("QuotaExceededError");
-        LAST_ERROR.set(Some(message.clone()));
+        let error = convert_exception(exception);
+        let is_full =
+            matches!(code, VfsErrorCode::IoWrite) && error.kind() == io::ErrorKind::StorageFull;
+        let message = error.to_string();
+        LAST_ERROR.set(Some(error));
         VfsError::new(
             if is_full { VfsErrorCode::Full } else { code },
             message.into(),
@@ -96,7 +56,7 @@ fn convert_result<T>(result: Result<T, JsValue>, code: VfsErrorCode) -> VfsResul
     })
 }
 
-impl VfsFile for HostFile {
+impl VfsFile for DatabaseFile {
     /// It is SQLite's default on Unix and Windows. Without it, a commit ends with padding after its flush,
     /// and later reads that padding, which the host's write buffer may have failed to store.
     fn device_characteristics(&self) -> DeviceCharacteristics {
@@ -119,6 +79,7 @@ impl VfsFile for HostFile {
     }
 
     fn sync(&mut self, _options: SyncOptions) -> VfsResult<()> {
+        convert_result(self.apply_writes(), VfsErrorCode::IoWrite)?;
         convert_result(self.flush(), VfsErrorCode::IoSync)
     }
 
@@ -140,24 +101,22 @@ impl VfsFile for HostFile {
 }
 
 impl VfsStore for FileSystem {
-    type File = HostFile;
+    type File = DatabaseFile;
     type AppData = ();
 
-    fn open_file((): &(), request: OpenRequest<'_>) -> VfsResult<OpenedFile<HostFile>> {
+    fn open_file((): &(), request: OpenRequest<'_>) -> VfsResult<OpenedFile<DatabaseFile>> {
         let name = request.filename.map_or("", |name| name.path());
-        let file = convert_result(get_file(name), VfsErrorCode::CantOpen)?;
-        // SQLite recovers a commit whose worker was killed before the flush, and does not flush it.
-        convert_result(file.flush(), VfsErrorCode::IoSync)?;
+        let file = convert_result(host::get_database_file(name), VfsErrorCode::CantOpen)?;
         let access = request.options.access();
         Ok(OpenedFile { file, access })
     }
 
-    fn close_file((): &(), _: Option<&str>, _: HostFile, _: OpenOptions) -> VfsResult<()> {
+    fn close_file((): &(), _: Option<&str>, _: DatabaseFile, _: OpenOptions) -> VfsResult<()> {
         Ok(())
     }
 
     fn access((): &(), name: &str, _mode: AccessMode) -> VfsResult<bool> {
-        let size_bytes = get_file(name).and_then(|file| file.get_size());
+        let size_bytes = host::get_database_file(name).and_then(|file| file.get_size());
         Ok(convert_result(size_bytes, VfsErrorCode::IoAccess)? > 0.0)
     }
 
@@ -166,7 +125,8 @@ impl VfsStore for FileSystem {
     }
 
     fn delete_file((): &(), name: &str, _should_sync_directory: bool) -> VfsResult<()> {
-        let result = get_file(name).and_then(|file| file.set_size(0.0).and_then(|()| file.flush()));
+        let result = host::get_database_file(name)
+            .and_then(|file| file.set_size(0.0).and_then(|()| file.flush()));
         convert_result(result, VfsErrorCode::IoDelete)
     }
 }

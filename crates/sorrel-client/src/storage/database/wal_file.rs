@@ -2,9 +2,10 @@
 //!
 //! SQLite holds no POSIX lock on that file, so closing a descriptor of it releases none.
 
-use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
+
+use super::os::fs::File;
 
 const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;

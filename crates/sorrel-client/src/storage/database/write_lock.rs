@@ -6,24 +6,26 @@
 //! file lock never blocks, so a suspended waiter costs the others [`YIELD_DURATION`] per
 //! transaction and no more.
 
-use std::fs::File;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, ErrorCode};
 
+use super::os::fs::File;
 use super::os::{LockKind, try_lock_file, unlock_file};
+use crate::platform::read_wall_clock;
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const YIELD_DURATION: Duration = Duration::from_millis(2);
 
 pub(super) struct WriteLock {
-    lock_file: File,
+    /// A browser has none, and no other process.
+    lock_file: Option<File>,
     timeout: Duration,
 }
 
 impl WriteLock {
-    pub(super) fn new(lock_file: File, timeout: Duration) -> Self {
+    pub(super) fn new(lock_file: Option<File>, timeout: Duration) -> Self {
         Self { lock_file, timeout }
     }
 
@@ -34,10 +36,12 @@ impl WriteLock {
         timeout: Option<Duration>,
     ) -> rusqlite::Result<()> {
         // Errors of `lock_file` are ignored throughout: it affects fairness, never exclusion.
-        match try_lock_file(&self.lock_file, LockKind::Exclusive) {
-            Ok(true) => drop(unlock_file(&self.lock_file)),
-            Ok(false) => thread::sleep(YIELD_DURATION),
-            Err(_) => {}
+        if let Some(lock_file) = &self.lock_file {
+            match try_lock_file(lock_file, LockKind::Exclusive) {
+                Ok(true) => drop(unlock_file(lock_file)),
+                Ok(false) => thread::sleep(YIELD_DURATION),
+                Err(_) => {}
+            }
         }
         self.retry_as_waiter(timeout.unwrap_or(self.timeout), || {
             connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
@@ -56,7 +60,9 @@ impl WriteLock {
     /// Wakes every [`CommitWatcher`](super::CommitWatcher) of the directory. After a failure they
     /// find the commit at their next poll.
     pub(super) fn announce_commit(&self) {
-        let _ = self.lock_file.set_modified(SystemTime::now());
+        if let Some(lock_file) = &self.lock_file {
+            let _ = lock_file.set_modified(read_wall_clock());
+        }
     }
 
     fn retry_as_waiter<T>(
@@ -64,13 +70,13 @@ impl WriteLock {
         timeout: Duration,
         operation: impl FnMut() -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
-        let mut is_waiter = false;
+        let mut locked_file = None;
         let result = retry_for(timeout, operation, || {
-            is_waiter =
-                is_waiter || try_lock_file(&self.lock_file, LockKind::Shared).unwrap_or(false);
+            let try_lock = |file: &&File| try_lock_file(file, LockKind::Shared).unwrap_or(false);
+            locked_file = locked_file.or_else(|| self.lock_file.as_ref().filter(try_lock));
         });
-        if is_waiter {
-            let _ = unlock_file(&self.lock_file);
+        if let Some(lock_file) = locked_file {
+            let _ = unlock_file(lock_file);
         }
         result
     }

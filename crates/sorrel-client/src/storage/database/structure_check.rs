@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, ErrorCode, ffi};
 
-use super::find_read_error;
+use super::os;
 
 /// Runs SQLite's check of the file's structure. A page that cannot be read is an error, and no damage.
 pub(super) fn is_intact(connection: &Connection) -> rusqlite::Result<bool> {
@@ -12,12 +12,12 @@ pub(super) fn is_intact(connection: &Connection) -> rusqlite::Result<bool> {
         "Failed to read ptrmap",
     ];
     let result = connection.query_one("PRAGMA integrity_check(1)", [], |row| row.get(0));
-    if is_corrupt(&result) && find_read_error().is_none() {
-        return Ok(false);
-    }
-    let report: String = result?;
-    if report != "ok"
-        && (find_read_error().is_some() || READ_FAILURES.iter().any(|text| report.contains(text)))
+    let has_read_failed = os::is_read_error(&os::take_last_error());
+    let report: String = match is_corrupt(&result) {
+        true => "corrupt".into(),
+        false => result?,
+    };
+    if report != "ok" && (has_read_failed || READ_FAILURES.iter().any(|text| report.contains(text)))
     {
         return Err(rusqlite::Error::SqliteFailure(
             ffi::Error::new(ffi::SQLITE_IOERR_READ),

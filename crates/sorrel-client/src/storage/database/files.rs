@@ -1,21 +1,21 @@
 //! The files of a device directory, which only their owner can read.
 
-use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::Path;
 
 use super::os;
+use super::os::fs::{self, File};
 
-pub(in crate::storage) const DATABASE_FILE_NAME: &str = "device.sqlite";
-pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
+pub(in crate::storage) use super::os::{DATABASE_FILE_NAME, WAL_FILE_NAME};
+
 /// On it, processes announce their commits and their waits for the write lock.
 pub(super) const LOCK_FILE_NAME: &str = "device.lock";
 
 /// Durably creates `directory` and an empty database file, unless they exist. SQLite gives its
 /// other files the mode of that one.
 pub(super) fn create_database_file(directory: &Path) -> io::Result<()> {
-    let directory = std::path::absolute(directory)?;
+    let directory = os::resolve_path(directory)?;
     os::create_private_directory(&directory)?;
 
     // An existing database must not be opened here: closing any descriptor of a file drops every

@@ -5,20 +5,21 @@
 //! an earlier file. Two names alternate, so that the committed offset has its file after any crash.
 
 use std::path::PathBuf;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use sorrel_sync::StorageError;
 
-use super::file_id::{Evidence, build_file_id, replace_file};
-use crate::storage::native::os::{FileStatus, read_file_status};
-use crate::storage::native::{SqliteStorage, files};
+use super::file_id::{Evidence, build_file_id, read_database_id, replace_file};
+use crate::storage::database::os::{FileStatus, fs, read_file_status};
+use crate::storage::database::{SqliteStorage, files};
 
 const SELECT_RECORD: &str = "SELECT file_identity FROM settings";
 
 /// What the files of a directory say about it.
 #[derive(Default)]
 pub(super) struct Instance {
-    pub id: u128,
+    /// A browser's files have no IDs.
+    pub id: Option<u128>,
     /// The instance file would differ from a copy that has its inode number.
     pub has_evidence: bool,
     pub is_copy_of_version_1: bool,
@@ -114,10 +115,15 @@ impl SqliteStorage {
     }
 
     fn examine_files(&self, record: InstanceRecord) -> io::Result<Instance> {
-        let database = read_file_status(&self.get_directory().join(files::DATABASE_FILE_NAME))?;
-        let database_id = Evidence::BirthTime.compute_file_id(&database);
+        let database_path = self.get_directory().join(files::DATABASE_FILE_NAME);
+        let database_id = match read_database_id(&database_path) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                return Ok(Instance::default());
+            }
+            result => result?,
+        };
         Ok(Instance {
-            id: database_id ^ record.offset ^ self.read_file_id(record)?,
+            id: Some(database_id ^ record.offset ^ self.read_file_id(record)?),
             has_evidence: (self.read_file_metadata(record)?)
                 .is_some_and(|metadata| record.evidence.find_value(&metadata).is_some()),
             is_copy_of_version_1: record.version_1_file_id.is_some_and(|id| id != database_id),
