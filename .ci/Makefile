@@ -59,4 +59,4 @@ test-bindings: build-bindings
 build-web check-phones: install-tools
 test-windows: install-tools build-tests
 test-web: build-web build-tests
-test-regressions test-controls: install-tools build-tests build-bindings build-releases
+test-regressions test-controls: install-tools build-tests build-bindings build-releases build-web

@@ -91,3 +91,9 @@ def fourth_release():
 @pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def any_release(request):
     return find_release(request.param)
+
+
+@pytest.fixture(params=["native", "node"])
+def platform(request):
+    """For `start_pair`. Both keep the same promises about their storage."""
+    return request.param

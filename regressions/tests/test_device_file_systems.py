@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, decode_blobs, select_events, sync_devices
 from harness.isolation import mount_image
+from harness.npm_package import find_database, start_pair
 from harness.processes import MIB, require, require_condition, run_command
 
 # Inodes of 128 bytes have no birth time. ext3 also cannot allocate blocks beyond a file's end.
@@ -25,10 +26,9 @@ def assumes_restore(cluster, phone, laptop):
 
 
 @pytest.mark.parametrize("mkfs_command", [EXT4_WITHOUT_BIRTH_TIMES, EXT3_WITHOUT_BIRTH_TIMES])
-def test_restore_with_reused_inodes_is_noticed(root, has_trigger, mkfs_command):
+def test_restore_with_reused_inodes_is_noticed(root, has_trigger, platform, mkfs_command):
     mount_image(root / "volume", 64, *mkfs_command)
-    cluster = Cluster(root).start_all()
-    phone, laptop = create_group(cluster, "volume/phone laptop")
+    phone, laptop = start_pair(root, "volume/phone laptop", platform)
     run_command("cp", "-a", phone.directory, root / "backup")
     # A file system reuses inode numbers by chance. These links make that certain.
     shutil.copytree(phone.directory, root / "volume/inodes", copy_function=os.link)
@@ -41,7 +41,18 @@ def test_restore_with_reused_inodes_is_noticed(root, has_trigger, mkfs_command):
         (root / "volume/inodes").rename(phone.directory)
     run_command("cp", "-aT", root / "backup", phone.directory)
 
-    assert assumes_restore(cluster, phone, laptop)
+    assert assumes_restore(phone.cluster, phone, laptop)
+
+
+def test_restore_of_only_the_database_is_noticed(root, has_trigger, platform):
+    phone, laptop = start_pair(root, "phone laptop", platform)
+    backup_bytes = find_database(phone).read_bytes()
+    phone.send_blobs([b"note"])
+
+    if has_trigger:
+        find_database(phone).write_bytes(backup_bytes)
+
+    assert assumes_restore(phone.cluster, phone, laptop) == has_trigger
 
 
 def test_upgrade_and_new_attributes_are_no_restore(root, has_trigger, third_release):
@@ -127,9 +138,11 @@ def test_device_survives_blobs_that_fill_btrfs(root, has_trigger, timeout_s):
 @pytest.mark.parametrize(
     "kind", ["xfs", "ext3", "ext4", pytest.param("btrfs", marks=pytest.mark.known_issue("21.85"))]
 )
-def test_sparse_copy_prunes_after_another_program_has_filled_the_disk(root, has_trigger, kind):
+def test_sparse_copy_prunes_after_another_program_has_filled_the_disk(
+    root, has_trigger, platform, kind
+):
     mount_image(root / "volume", 320, f"mkfs.{kind}")
-    laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
+    phone, laptop = start_pair(root, "phone laptop", platform)
     phone.send_blobs([os.urandom(MIB) for _ in range(30)])
     sync_devices([laptop, phone], 2)
     run_command("cp", "-a", "--sparse=always", phone.directory, root / "volume")

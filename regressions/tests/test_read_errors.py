@@ -3,12 +3,13 @@
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, decode_blobs
+from harness.npm_package import start_pair
 from harness.processes import SORREL, require, run_command
 
 
 @pytest.mark.parametrize("error_name", ["EIO", "ENXIO"])
-def test_one_failed_read_is_not_reported_as_corruption(root, error_name, has_trigger):
-    laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
+def test_one_failed_read_is_not_reported_as_corruption(root, error_name, has_trigger, platform):
+    laptop, phone = start_pair(root, "laptop phone", platform)
     phone.send_blobs([b"note"])
     errors = []
     for index in range(1, 30):

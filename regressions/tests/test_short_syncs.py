@@ -12,6 +12,7 @@ from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, sync_devices
 from harness.faults import SlowLink
 from harness.isolation import fill_volume, mount_volume
+from harness.npm_package import find_database, start_pair
 from harness.processes import MIB, require, wait_until
 
 TIME_LIMIT_S = 10
@@ -115,8 +116,8 @@ def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
 
 
 @pytest.mark.parametrize(("free_mib", "blob_mib"), [(0, 1), (10, 1), (0, 10)])
-def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib, blob_mib):
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+def test_prune_needs_less_space_than_it_frees(root, has_trigger, platform, free_mib, blob_mib):
+    phone, laptop = start_pair(root, "phone laptop", platform)
     phone.send_blobs([os.urandom(blob_mib * MIB) for _ in range(20 // blob_mib)])
     sync_devices([laptop, phone], 2)
     mount_volume(root / "volume", "96m")
@@ -126,8 +127,8 @@ def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib, blob_
     assert phone.run_command("prune", check=False).returncode == 0
 
 
-def test_small_prune_on_a_full_disk_keeps_the_reserve(root, has_trigger):
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+def test_small_prune_on_a_full_disk_keeps_the_reserve(root, has_trigger, platform):
+    laptop, phone = start_pair(root, "laptop phone", platform)
     phone.send_blobs([os.urandom(MIB) for _ in range(20)])
     sync_devices([laptop, phone], 2)
     cursors = [entry["cursor"] for entry in laptop.receive_inbox()[1]]
@@ -144,10 +145,10 @@ def test_small_prune_on_a_full_disk_keeps_the_reserve(root, has_trigger):
 
 @pytest.mark.parametrize(("blob_mib", "batch_count", "volume_mib"), [(16, 1, 110), (4, 5, 105)])
 def test_prune_succeeds_after_a_sync_has_filled_the_disk(
-    root, has_trigger, blob_mib, batch_count, volume_mib
+    root, has_trigger, platform, blob_mib, batch_count, volume_mib
 ):
     """Without the trigger, the volume gains 30 MiB before the `prune`."""
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone, laptop = start_pair(root, "phone laptop", platform)
     mount_volume(root / "volume", f"{volume_mib + 30}m")
     (root / "volume/other-file").write_bytes(bytes(30 * MIB))
     phone.directory = Path(shutil.move(phone.directory, root / "volume"))
@@ -172,10 +173,10 @@ def test_prune_succeeds_after_a_sync_has_filled_the_disk(
 
 @pytest.mark.parametrize(("blob_mib", "volume_mib"), [(16, 72), (4, 72)])
 def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
-    root, has_trigger, blob_mib, volume_mib
+    root, has_trigger, platform, blob_mib, volume_mib
 ):
     """Without the trigger, the volume gains 30 MiB before the acknowledgments arrive."""
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone, laptop = start_pair(root, "phone laptop", platform)
     mount_volume(root / "volume", f"{volume_mib + 30}m")
     (root / "volume/other-file").write_bytes(bytes(30 * MIB))
     phone.directory = Path(shutil.move(phone.directory, root / "volume"))
@@ -197,10 +198,10 @@ def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
     assert result.returncode == 0, (result.stderr, pruning.returncode, pruning.stderr, file_mib)
 
 
-def test_sender_that_has_filled_its_disk_can_prune_after_a_reply(root, has_trigger):
+def test_sender_that_has_filled_its_disk_can_prune_after_a_reply(root, has_trigger, platform):
     """Without the trigger, the laptop sends nothing."""
     mount_volume(root / "phone", "70m")
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone, laptop = start_pair(root, "phone laptop", platform)
     error = ""
     while "storage is full" not in error:
         error = phone.run_command("send", "--timeout=3s", data=os.urandom(MIB), check=False).stderr
@@ -211,4 +212,4 @@ def test_sender_that_has_filled_its_disk_can_prune_after_a_reply(root, has_trigg
         sync_devices([laptop, phone])
         phone.run_command("prune", check=False)
 
-    assert (phone.directory / "device.sqlite").stat().st_size < 20 * MIB
+    assert find_database(phone).stat().st_size < 20 * MIB

@@ -7,15 +7,18 @@ import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, create_notes, decode_blobs
 from harness.isolation import cut_power, mount_image
+from harness.npm_package import start_pair
 
 MKFS_COMMANDS = [("mkfs.ext4", "-b4096"), ("mkfs.xfs",)]
 
 
 @pytest.mark.parametrize("mkfs_command", MKFS_COMMANDS, ids=lambda command: command[0])
-def test_moved_device_keeps_the_blobs_that_it_has_acked(root, has_trigger, timeout_s, mkfs_command):
+def test_moved_device_keeps_the_blobs_that_it_has_acked(
+    root, has_trigger, platform, timeout_s, mkfs_command
+):
     volume = root / "volume"
     mount_image(volume, 320, *mkfs_command)
-    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone, laptop = start_pair(root, "phone laptop", platform)
     notes = create_notes(20)
     laptop.send_blobs(notes)
     phone.directory = Path(shutil.move(phone.directory, volume / "app/phone"))
