@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use crate::platform::{BoxFuture, GatewayConnector, Instant, MessageSocket};
+use crate::platform::{BoxFuture, GatewayConnector, MessageSocket};
 use sorrel_net::device::{ConnectError, ConnectOptions};
 
 pub(super) type AttemptResult = Result<Established, ConnectError>;
@@ -27,19 +27,13 @@ impl Attempt {
         Self {
             has_completed_step: Arc::clone(&flag),
             result: Box::pin(async move {
-                let first_step_time = std::sync::OnceLock::new();
-                let report_step = || {
-                    first_step_time.get_or_init(Instant::now);
-                    flag.store(true, Ordering::Relaxed);
-                };
-                let socket = connector
+                let report_step = || flag.store(true, Ordering::Relaxed);
+                let (socket, handshake_duration) = connector
                     .connect_with_progress(options, &report_step)
                     .await?;
                 Ok(Established {
                     socket,
-                    handshake_duration: first_step_time
-                        .get()
-                        .map_or(Duration::ZERO, Instant::elapsed),
+                    handshake_duration,
                 })
             }),
         }

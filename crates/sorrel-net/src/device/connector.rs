@@ -68,15 +68,16 @@ impl GatewayConnector {
     ///
     /// If all fail, an error that a gateway reported takes precedence over a network error.
     pub async fn connect(&self, options: ConnectOptions) -> Result<MessageSocket, ConnectError> {
-        self.connect_with_progress(options, &|| {}).await
+        Ok(self.connect_with_progress(options, &|| {}).await?.0)
     }
 
-    /// Like [`Self::connect`], and calls `report_step` after each completed step.
+    /// Like [`Self::connect`], and calls `report_step` after each completed step. Also returns the
+    /// duration of the handshake that has succeeded.
     pub async fn connect_with_progress(
         &self,
         options: ConnectOptions,
         report_step: &(dyn Fn() + Sync),
-    ) -> Result<MessageSocket, ConnectError> {
+    ) -> Result<(MessageSocket, Duration), ConnectError> {
         let dialer = Dialer::new(self.list_routes(options)?, self.resolver, options);
         let handshake = Handshake {
             tls_connector: &self.tls_connector,
@@ -105,7 +106,7 @@ impl GatewayConnector {
 async fn run_handshakes(
     mut dialer: Dialer,
     handshake: &Handshake<'_>,
-) -> Result<MessageSocket, ConnectError> {
+) -> Result<(MessageSocket, Duration), ConnectError> {
     let mut handshakes = FuturesUnordered::new();
     let mut remaining_count = MAX_ATTEMPT_COUNT;
     let mut fallback_delay = Duration::ZERO;
@@ -126,7 +127,7 @@ async fn run_handshakes(
             biased;
             Some(result) = handshakes.next() => {
                 let error: ConnectError = match result {
-                    Ok(socket) => return Ok(socket),
+                    Ok(connection) => return Ok(connection),
                     Err(error) => error,
                 };
                 let errors = [reported_error, Some(error)].into_iter().flatten();
@@ -137,7 +138,8 @@ async fn run_handshakes(
                     remaining_count -= 1;
                     fallback_delay = handshake.step_timeout / (FALLBACK_DELAY_DIVISOR << handshakes.len())
                         + dialed.round_trip * HANDSHAKE_ROUND_TRIP_COUNT;
-                    handshakes.push(handshake.run(dialed));
+                    let start_time = Instant::now();
+                    handshakes.push(async move { Ok((handshake.run(dialed).await?, start_time.elapsed())) });
                 }
                 None => remaining_count = 0,
             },

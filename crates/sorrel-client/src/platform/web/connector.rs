@@ -11,7 +11,7 @@ use sorrel_net::RelayUrl;
 use sorrel_net::device::{ConnectError, ConnectOptions, get_upgrade_path, list_gateway_indexes};
 use sorrel_net::relay_url::HostPort;
 
-use super::{MessageSocket, sleep, timeout};
+use super::{Instant, MessageSocket, sleep, timeout};
 
 /// A page sees no steps of a handshake, so the whole gets the timeouts of TCP, TLS and the upgrade.
 const STEP_COUNT: u32 = 3;
@@ -39,12 +39,14 @@ impl GatewayConnector {
         Self::new(url)
     }
 
+    /// Also returns the duration of the handshake that has succeeded.
+    ///
     /// If all gateways fail, an error that one has reported takes precedence over a network error.
     pub async fn connect_with_progress(
         &self,
         options: ConnectOptions,
         report_step: &dyn Fn(),
-    ) -> Result<MessageSocket, ConnectError> {
+    ) -> Result<(MessageSocket, Duration), ConnectError> {
         report_step();
         let (gateways, time_limit) = (&self.0.gateways, options.timeout * STEP_COUNT);
         let first_index = options.first_gateway_index.unwrap_or_default();
@@ -53,15 +55,17 @@ impl GatewayConnector {
         let (mut handshakes, mut errors) = (FuturesUnordered::new(), Vec::new());
         loop {
             handshakes.extend(addresses.next().map(async |address| {
+                let start_time = Instant::now();
                 let handshake = MessageSocket::connect(address, &self.0.access_token);
                 (timeout(time_limit, handshake).await)
                     .unwrap_or(Err(ConnectError::Timeout(time_limit)))
+                    .map(|socket| (socket, start_time.elapsed()))
             }));
             let fallback = sleep(FALLBACK_DELAY * handshakes.len() as u32);
             tokio::select! {
                 biased;
                 result = handshakes.next() => match result {
-                    Some(Ok(socket)) => return Ok(socket),
+                    Some(Ok(connection)) => return Ok(connection),
                     Some(Err(error)) => errors.push(error),
                     None => break,
                 },
