@@ -23,7 +23,7 @@ use sorrel_sync::{
     BlobId, BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
     OwnBlob, SendOptions, SendReceipt, Status, validate_send,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 pub use self::archives::{Archive, SegmentReader, generate_recovery_key};
 pub use self::blob_selector::BlobSelector;
@@ -38,12 +38,15 @@ use crate::{ClientError, EventStream, Progress, SqliteStorage};
 
 pub(crate) type SqliteDevice = Device<SqliteStorage>;
 
+type CallResult<T> = Result<T, ClientError>;
+
 /// Most blob bytes that wait for their commit. Further senders wait.
 const MAX_QUEUED_BYTES: usize = MAX_BLOB_BYTES;
 
 /// A handle to one open device. Clones share it, and it closes when the last one is dropped.
 ///
-/// A result is returned only after it is durable. Concurrent calls share one commit. Every call
+/// A result is returned only after it is durable. Concurrent calls share one commit, and sends and
+/// deletions take effect in the order in which their futures were first polled. Every call
 /// works offline except those that wait or change the group, which need a Tokio runtime. A call whose future is dropped may still take effect.
 #[derive(Clone)]
 pub struct Client {
@@ -51,6 +54,8 @@ pub struct Client {
     calls: mpsc::Sender<Call>,
     controls: mpsc::Sender<Control>,
     queued_bytes: Arc<Semaphore>,
+    /// A write holds it until all its parts are in `calls`. It is fair, so none overtakes one that waits.
+    write_order: Arc<Mutex<()>>,
     connection_leases: watch::Sender<usize>,
     progress: watch::Receiver<Progress>,
     /// Never changes. The worker's thread drops the sender after it has closed the database.
@@ -118,7 +123,11 @@ impl Client {
         data: impl Into<Bytes>,
         options: SendOptions,
     ) -> Result<PendingSend, ClientError> {
-        self.submit_send(options, data.into(), None).await
+        let data = data.into();
+        // The worker reports an invalid key, in the order of the calls.
+        validate_send(None, &data)?;
+        let turn = self.write_order.lock().await;
+        self.submit_send(&turn, options, data, None).await
     }
 
     /// Sends `blobs`, each with its key, in order and with shared commits. It is not atomic, but no
@@ -142,10 +151,12 @@ impl Client {
             validate_send(options.key.as_deref(), data)?;
         }
         let (batch_error, mut pending_sends) = (BatchError::default(), Vec::new());
+        let turn = self.write_order.lock().await;
         for (options, data) in blobs {
             let batch_error = Some(Arc::clone(&batch_error));
-            pending_sends.push(self.submit_send(options, data, batch_error).await?);
+            pending_sends.push(self.submit_send(&turn, options, data, batch_error).await?);
         }
+        drop(turn);
         let mut receipts = Vec::with_capacity(pending_sends.len());
         for pending_send in pending_sends {
             receipts.push(pending_send.await?);
@@ -154,7 +165,7 @@ impl Client {
     }
 
     /// Commits all `items` or none, in blobs of up to 24,000 bytes, and returns the receipts of those. A
-    /// recipient reads each with [`unpack_blob`](crate::unpack_blob). The items may total 16 MiB.
+    /// recipient reads each with [`unpack_blob`](crate::unpack_blob). The blobs may total 16 MiB.
     ///
     /// If an earlier `send_packed` has used the key, nothing is sent and the receipts describe its blobs.
     pub async fn send_packed(
@@ -162,7 +173,11 @@ impl Client {
         items: Vec<Bytes>,
         options: SendOptions,
     ) -> Result<Vec<SendReceipt>, ClientError> {
-        self.call_worker(move |worker| {
+        let blob_bytes = items.iter().map(Bytes::len).fold(0, usize::saturating_add);
+        if blob_bytes > MAX_BLOB_BYTES {
+            return Err(DeviceError::BlobTooLarge { blob_bytes }.into());
+        }
+        self.submit_operation(blob_bytes, Result::and, move |worker| {
             let (receipts, device_id) = worker.run_on_device(|device| {
                 Ok((
                     device.send_packed(&items, &options)?,
@@ -179,13 +194,12 @@ impl Client {
 
     async fn submit_send(
         &self,
+        _turn: &MutexGuard<'_, ()>,
         options: SendOptions,
         data: Bytes,
         batch_error: Option<BatchError>,
     ) -> Result<PendingSend, ClientError> {
-        // The worker reports an invalid key, in the order of the calls.
-        validate_send(None, &data)?;
-        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(data.len() as u32);
+        let queued_bytes = self.reserve_queued_bytes(data.len()).await?;
         let (sender, receiver) = oneshot::channel();
         let reply = SendReply {
             sender,
@@ -195,10 +209,18 @@ impl Client {
             options,
             data,
             reply,
-            queued_bytes: permits.await.map_err(|_| ClientError::Closed)?,
+            queued_bytes,
         }))
         .await?;
         Ok(PendingSend(receiver))
+    }
+
+    async fn reserve_queued_bytes(
+        &self,
+        byte_count: usize,
+    ) -> Result<OwnedSemaphorePermit, ClientError> {
+        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(byte_count as u32);
+        permits.await.map_err(|_| ClientError::Closed)
     }
 
     /// Returns the state of this device's `blob`, if it exists.
@@ -254,9 +276,9 @@ impl Client {
     /// open the client offline, subscribe, and then call [`Self::set_online`].
     pub async fn subscribe_events(&self, capacity: usize) -> Result<EventStream, ClientError> {
         let (subscriber, stream) = Subscriber::new(capacity);
-        self.call_worker(|worker| {
+        self.configure_worker(|worker| {
             worker.add_subscriber(subscriber);
-            Ok(stream)
+            stream
         })
         .await
     }
@@ -268,31 +290,21 @@ impl Client {
 
     /// Keeps a connection to the relay, or drops it.
     pub async fn set_online(&self, is_online: bool) -> Result<(), ClientError> {
-        self.call_worker(move |worker| {
-            worker.set_online(is_online);
-            Ok(())
-        })
-        .await
+        self.configure_worker(move |worker| worker.set_online(is_online))
+            .await
     }
 
     /// Says whether the user sees the app. If so, an idle client leaves a silent gateway within 30 s instead
     /// of four minutes, for a ping every 20 s. A client that waits for an answer leaves it within seconds anyway.
     pub async fn set_foreground(&self, is_foreground: bool) -> Result<(), ClientError> {
-        self.call_worker(move |worker| {
-            worker.set_foreground(is_foreground);
-            Ok(())
-        })
-        .await
+        self.configure_worker(move |worker| worker.set_foreground(is_foreground))
+            .await
     }
 
     /// Calls the credit source again without its backoff, for example after the user's allowance has
     /// grown. Refused blobs follow as soon as it gives a token.
     pub async fn refill_credits(&self) -> Result<(), ClientError> {
-        self.call_worker(|worker| {
-            worker.skip_credit_backoff();
-            Ok(())
-        })
-        .await
+        self.configure_worker(Worker::skip_credit_backoff).await
     }
 
     /// Replaces the gateway addresses, trust anchor and access token for later connections, in
@@ -329,6 +341,7 @@ impl Client {
             !progress.has_recent_credit_call || progress.storage_error.is_some()
         };
         let _ = self.wait_for_progress(is_finished).await;
+        self.wait_for_earlier_writes().await;
         let _ = self.submit_call(Call::Close).await;
         let _ = self.termination.clone().changed().await;
     }
@@ -357,13 +370,43 @@ impl Client {
         &self,
         operation: impl FnOnce(&mut Worker) -> Result<T, ClientError> + Send + 'static,
     ) -> Result<T, ClientError> {
+        self.submit_operation(0, Result::and, operation).await
+    }
+
+    /// Like [`Self::call_worker`], for an `operation` that stores nothing, and so survives a failed commit.
+    async fn configure_worker<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Worker) -> T + Send + 'static,
+    ) -> Result<T, ClientError> {
+        self.submit_operation(0, |_, result| result, |worker| Ok(operation(worker)))
+            .await
+    }
+
+    /// `combine_results` gets the result of the commit, and that of `operation`, which holds `data_bytes`.
+    async fn submit_operation<T: Send + 'static>(
+        &self,
+        data_bytes: usize,
+        combine_results: fn(CallResult<()>, CallResult<T>) -> CallResult<T>,
+        operation: impl FnOnce(&mut Worker) -> CallResult<T> + Send + 'static,
+    ) -> CallResult<T> {
         let (reply, receiver) = oneshot::channel();
-        self.submit_call(Call::Write(Write::Operation(Box::new(|worker| {
+        let turn = self.write_order.lock().await;
+        let queued_bytes = self.reserve_queued_bytes(data_bytes).await?;
+        self.submit_call(Call::Write(Write::Operation(Box::new(move |worker| {
             let result = worker.and_then(operation);
-            Box::new(|commit_result| drop(reply.send(commit_result.and(result))))
+            Box::new(move |commit_result| {
+                drop(queued_bytes);
+                drop(reply.send(combine_results(commit_result, result)));
+            })
         }))))
         .await?;
+        drop(turn);
         receiver.await.unwrap_or(Err(ClientError::Closed))
+    }
+
+    /// Returns once the writes that were called earlier are in the worker's queue.
+    async fn wait_for_earlier_writes(&self) {
+        drop(self.write_order.lock().await);
     }
 
     async fn submit_call(&self, call: Call) -> Result<(), ClientError> {

@@ -31,6 +31,8 @@ pub use sorrel_net::RelayUrl;
 pub use sorrel_net::device::ConnectError;
 #[cfg(not(target_family = "wasm"))]
 pub use sorrel_net::device::{Proxy, ProxyUrlError};
+#[doc(hidden)]
+pub use sorrel_sync::validate_send;
 pub use sorrel_sync::{
     ArchiveCursor, ArchiveError, ArchiveKey, BlobId, BlobState, ChangeId, Counters, Cursor,
     DEFAULT_RELEASE_AFTER, DeviceConfig, DeviceError, DeviceId, Event, InboxContent, InboxEntry,

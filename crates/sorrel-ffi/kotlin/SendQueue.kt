@@ -6,9 +6,11 @@ import kotlinx.coroutines.*
 private const val MAX_CALL_BLOBS = 1024
 private const val MAX_CALL_BYTES = 16L shl 20
 
+private const val MAX_BLOB_BYTES = 16L shl 20
+
 /**
- * Makes the sends that arrive during one call into the library share the next, in order. A call
- * costs about as much in JNA as the send itself does on the device.
+ * Keeps writes in the order of their calls, and makes the sends that arrive during one call into the
+ * library share the next. A call costs about as much in JNA as the send itself does on the device.
  */
 internal class SendQueue(private val client: Client) {
     private sealed class Entry<T> {
@@ -17,8 +19,8 @@ internal class SendQueue(private val client: Client) {
 
     private class Send(val blob: OutgoingBlob) : Entry<SendReceipt>()
 
-    /** It gets a call of its own. */
-    private class Batch(val blobs: List<OutgoingBlob>) : Entry<List<SendReceipt>>()
+    /** Any other write, which gets a call of its own. */
+    private class Call<T>(val submit: suspend () -> T) : Entry<T>()
 
     /** Guarded by its own monitor, as is `isClosed`. An entry stays until its call has ended. */
     private val entries = ArrayDeque<Entry<*>>()
@@ -27,12 +29,33 @@ internal class SendQueue(private val client: Client) {
     suspend fun send(data: ByteArray, key: String?, isSilent: Boolean): SendReceipt {
         // A bad key fails here, and not with the other sends.
         key?.let(FfiConverterString::toUtf8)
+        requireBlobSize(data.size.toLong())
         // The caller may reuse its array after a cancellation.
         return runEntry(Send(OutgoingBlob(data.copyOf(), key, isSilent)))
     }
 
-    suspend fun sendBatch(blobs: List<OutgoingBlob>): List<SendReceipt> =
-        runEntry(Batch(blobs.map { it.copy(data = it.data.copyOf()) }))
+    suspend fun sendBatch(blobs: List<OutgoingBlob>): List<SendReceipt> {
+        blobs.forEach { requireBlobSize(it.data.size.toLong()) }
+        val copies = blobs.map { it.copy(data = it.data.copyOf()) }
+        return runEntry(Call { client.submitBatch(copies) })
+    }
+
+    suspend fun sendPacked(
+        items: List<ByteArray>, key: String?, isSilent: Boolean, isRetained: Boolean, replaces: List<RecordId>,
+    ): List<SendReceipt> {
+        requireBlobSize(items.sumOf { it.size.toLong() })
+        val (copies, replacedIds) = items.map { it.copyOf() } to replaces.toList()
+        return runEntry(Call { client.submitPacked(copies, key, isSilent, isRetained, replacedIds) })
+    }
+
+    suspend fun deleteBlobs(ids: List<RecordId>) {
+        val copies = ids.toList()
+        runEntry(Call { client.submitDeletion(copies) })
+    }
+
+    suspend fun waitForEarlierWrites() {
+        synchronized(entries) { entries.lastOrNull() }?.result?.join()
+    }
 
     /** Rejects further sends, and waits until those so far have a result. */
     suspend fun close() {
@@ -59,13 +82,20 @@ internal class SendQueue(private val client: Client) {
     private suspend fun submitEntries() {
         do {
             val first = synchronized(entries) { entries.first() }
-            val hasMore = if (first is Batch) submitBatch(first) else submitSends(listNextSends())
+            val hasMore = if (first is Call<*>) submitCall(first) else submitSends(listNextSends())
         } while (hasMore)
     }
 
-    private suspend fun submitBatch(batch: Batch): Boolean {
-        val result = runCatching { client.submitBatch(batch.blobs) }
-        return removeEntries(1).also { batch.result.completeWith(result) }
+    private suspend fun <T> submitCall(call: Call<T>): Boolean {
+        val result = runCatching { call.submit() }
+        return removeEntries(1).also { call.result.completeWith(result) }
+    }
+
+    /** The library would check it only after three copies. */
+    private fun requireBlobSize(blobBytes: Long) {
+        if (blobBytes <= MAX_BLOB_BYTES) return
+        val detail = "blob_bytes=$blobBytes exceeds max_blob_bytes=$MAX_BLOB_BYTES"
+        throw SorrelException.Permanent(ErrorKind.BLOB_TOO_LARGE, detail)
     }
 
     private suspend fun submitSends(sends: List<Send>): Boolean {

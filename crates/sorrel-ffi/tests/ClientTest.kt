@@ -33,6 +33,7 @@ fun main() {
         Group::givesEachConcurrentSendItsOwnResult,
         Group::commitsPausedSendsAtShutdownBesideCancelledOne,
         Group::numbersSendsAndBatchesInCallOrder,
+        Group::commitsPacksAndDeletionsAfterEarlierSends,
         Group::shutsDownOnBlockedDispatcherOfOpenSend,
         Group::rejectsSendsThatFollowShutdown,
         Group::wakesOfflineDeviceAtItsPushEndpoint,
@@ -208,6 +209,22 @@ private suspend fun Group.numbersSendsAndBatchesInCallOrder() = coroutineScope {
     }
     phone.resume()
     assertEquals((1UL..3003UL).toList(), calls.awaitAll().flatten().map { it.seq })
+}
+
+private suspend fun Group.commitsPacksAndDeletionsAfterEarlierSends() = coroutineScope {
+    val old = phone.send(NOTE)
+    phone.waitUntilSent(old.seq)
+    // The first send stays in the library, so that the later calls queue behind it.
+    phone.pause()
+    val sends = List(2) { async(start = CoroutineStart.UNDISPATCHED) { phone.send(NOTE) } }
+    val packed = async(start = CoroutineStart.UNDISPATCHED) { phone.sendPacked(listOf(NOTE)).single() }
+    launch(start = CoroutineStart.UNDISPATCHED) { phone.deleteBlobs(listOf(old.id)) }
+    val deletion = async(start = CoroutineStart.UNDISPATCHED) { phone.waitUntilDeleted() }
+    phone.resume()
+
+    assertEquals(listOf(2UL, 3UL, 4UL), (sends + packed).awaitAll().map { it.seq })
+    deletion.await()
+    assertEquals(listOf(2UL, 3UL, 4UL), phone.readOwnBlobs().map { it.seq })
 }
 
 private suspend fun Group.shutsDownOnBlockedDispatcherOfOpenSend() {

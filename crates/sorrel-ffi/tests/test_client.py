@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import functools
+import mmap
 import multiprocessing
 import os
+import resource
 import shutil
 import subprocess
 import sys
@@ -171,6 +173,42 @@ async def test_numbers_sends_and_batches_in_call_order(tmp_path):
 
     assert [receipt.seq for receipt in [first, *receipts, last]] == list(range(1, 3003))
     await client.shutdown()
+
+
+@run_async
+async def test_commits_packs_and_deletions_after_earlier_sends(tmp_path):
+    async with create_pair(tmp_path) as (phone, _):
+        old = await phone.send(b"old")
+        await phone.wait_until_sent(old.seq)
+        await phone.set_online(False)
+
+        first, (packed,), last, _ = await asyncio.gather(
+            phone.send(b"first"),
+            phone.send_packed([bytearray(b"packed")]),
+            phone.send(b"last"),
+            phone.delete_blobs([old.id]),
+        )
+
+        assert [receipt.seq for receipt in (first, packed, last)] == [2, 3, 4]
+        await phone.set_online(True)
+        await asyncio.gather(phone.delete_blobs([last.id]), phone.wait_until_deleted())
+        assert [blob.seq for blob in await phone.read_own_blobs()] == [2, 3]
+
+
+@run_async
+async def test_refuses_oversized_blobs_without_a_copy(tmp_path):
+    async with create_pair(tmp_path) as (phone, _):
+        data = mmap.mmap(-1, 1 << 30)
+        initial_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+
+        for call in (
+            phone.send(data),
+            phone.send_batch([OutgoingBlob(data=data)]),
+            phone.send_packed([data]),
+        ):
+            await assert_fails(call, SorrelError.Permanent, ErrorKind.BLOB_TOO_LARGE)
+
+        assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - initial_kib < 100 << 10
 
 
 @run_async

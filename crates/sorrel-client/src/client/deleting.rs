@@ -19,6 +19,7 @@ impl Client {
     /// Waits until the deletions of the earlier [`Self::delete_blobs`] calls are sent. It fails like
     /// [`Self::wait_until_sent`].
     pub async fn wait_until_deleted(&self) -> Result<(), ClientError> {
+        self.wait_for_earlier_writes().await;
         loop {
             let (last_id, has_unsigned) =
                 (self.read_device(|device| Ok(device.find_last_own_blob()?))).await?;

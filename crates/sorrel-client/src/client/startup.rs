@@ -196,6 +196,7 @@ impl Client {
             calls,
             controls,
             queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            write_order: Arc::default(),
             connection_leases,
             progress,
             termination,

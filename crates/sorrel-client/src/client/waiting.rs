@@ -42,8 +42,10 @@ impl Client {
                 }
                 if device.is_attempted(id) {
                     for member in device.get_status()?.members {
-                        if let Some(reason) = member.refusal.filter(|_| member.queued_count > 0) {
-                            let recipient = member.device_id;
+                        let recipient = member.device_id;
+                        if let Some(reason) = member.refusal
+                            && device.lacks_copy(id, recipient)
+                        {
                             return Err(ClientError::Refused { recipient, reason });
                         }
                     }

@@ -1,10 +1,14 @@
-"""Makes concurrent sends share one call into the library.
+"""Keeps writes in the order of their calls, and lets concurrent sends share one call.
 
-A call costs about 100 microseconds of `ctypes` and event loop work, several times the send itself.
+A call into the library costs about 100 microseconds of `ctypes` and event loop work, several
+times the send itself.
 """
 
 import asyncio
 from collections import deque
+from collections.abc import Iterable
+from datetime import timedelta
+from functools import partial
 from typing import Any, Self
 
 from ._generated import sorrel as bindings
@@ -13,7 +17,9 @@ from ._generated import sorrel as bindings
 MAX_CALL_BLOBS = 1024
 MAX_CALL_BYTES = 16 << 20
 
-# An `OutgoingBlob` and the future of its `SendReceipt`, or a batch with a list of each.
+MAX_BLOB_BYTES = 16 << 20
+
+# An `OutgoingBlob` and the future of its `SendReceipt`, or another write as a function.
 Send = tuple[Any, asyncio.Future[Any]]
 
 
@@ -41,8 +47,7 @@ class Client(bindings.Client):  # type: ignore[misc]
         With `is_silent`, the blob wakes no device.
         """
         # Bad arguments fail here, and not with the other sends. A mutable buffer is copied.
-        if type(data) is not bytes:
-            data = memoryview(data).tobytes()
+        (data,) = copy_blob_parts([data])
         if key is not None:
             str.encode(key)
         blob = bindings.OutgoingBlob(data=data, key=key, is_silent=bool(is_silent))
@@ -53,7 +58,35 @@ class Client(bindings.Client):  # type: ignore[misc]
 
         It is not atomic: after an error, repeat it with the same keys.
         """
-        return await self._queue_send(list(blobs))
+        blobs = list(blobs)
+        for blob in blobs:
+            require_blob_size(memoryview(blob.data).nbytes)
+        return await self._queue_send(partial(super().send_batch, blobs))
+
+    async def send_packed(
+        self,
+        items: list[bytes],
+        key: str | None = None,
+        is_silent: bool = False,
+        is_retained: bool = False,
+        replaces: Iterable[str] = (),
+    ) -> Any:
+        """Commits all `items` or none, in blobs of up to 24,000 bytes, and returns their receipts.
+
+        A recipient reads each with `unpack_blob`. If an earlier `send_packed` has used `key`,
+        nothing is sent. The other options are those of `OutgoingBlob`.
+        """
+        arguments = (copy_blob_parts(list(items)), key, is_silent, is_retained, list(replaces))
+        return await self._queue_send(partial(super().send_packed, *arguments))
+
+    async def delete_blobs(self, ids: list[str]) -> None:
+        """Deletes the blobs `ids`, of any sender, and those that wait as replaced."""
+        await self._queue_send(partial(super().delete_blobs, list(ids)))
+
+    async def wait_until_deleted(self, time_limit: timedelta | None = None) -> None:
+        """Waits until the deletions of the earlier `delete_blobs` calls are sent."""
+        await self._queue_send(partial(asyncio.sleep, 0))
+        await super().wait_until_deleted(time_limit)
 
     def _queue_send(self, content: Any) -> asyncio.Future[Any]:
         if self._is_closed:
@@ -77,8 +110,21 @@ class Client(bindings.Client):  # type: ignore[misc]
         await super().shutdown()
 
 
+def copy_blob_parts(parts: list[Any]) -> list[bytes]:
+    """Returns `parts`, which form one blob, with a copy in place of each mutable buffer."""
+    require_blob_size(sum(memoryview(part).nbytes for part in parts))
+    return [part if type(part) is bytes else memoryview(part).tobytes() for part in parts]
+
+
+def require_blob_size(blob_bytes: int) -> None:
+    """The library would check it only after three copies."""
+    if blob_bytes > MAX_BLOB_BYTES:
+        detail = f"blob_bytes={blob_bytes} exceeds max_blob_bytes={MAX_BLOB_BYTES}"
+        raise bindings.SorrelError.Permanent(kind=bindings.ErrorKind.BLOB_TOO_LARGE, detail=detail)
+
+
 class SendQueue:
-    """The sends of one event loop, in order. Its task ends when it is empty."""
+    """The writes of one event loop, in order. Its task ends when it is empty."""
 
     def __init__(self, client: Client, first_send: Send) -> None:
         self.client = client
@@ -102,7 +148,7 @@ class SendQueue:
         blobs = self.list_next_blobs()
         try:
             if not blobs:
-                return [await super(Client, self.client).send_batch(self.sends[0][0])]
+                return [await self.sends[0][0]()]
             results = await self.client.send_each(blobs)
         except Exception as error:  # noqa: BLE001 (the senders raise it)
             return [error] * max(len(blobs), 1)
@@ -117,11 +163,11 @@ class SendQueue:
             del self.client._send_queues[task.get_loop()]
 
     def list_next_blobs(self) -> list[Any]:
-        """Stops at a batch, which gets a call of its own."""
+        """Stops at another write, which gets a call of its own."""
         blobs: list[Any] = []
         total_bytes = 0
         for blob, _ in self.sends:
-            if isinstance(blob, list):
+            if callable(blob):
                 break
             total_bytes += len(blob.data)
             if blobs and total_bytes > MAX_CALL_BYTES or len(blobs) == MAX_CALL_BLOBS:

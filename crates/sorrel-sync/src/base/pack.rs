@@ -18,6 +18,14 @@ pub enum UnpackError {
     /// The blob does not start like a pack.
     #[error("the blob is not a pack")]
     NotPacked,
+    /// The pack has several items, and is larger than any such pack of `send_packed`.
+    #[error(
+        "a pack of several items has pack_bytes={pack_bytes}, expected at most {MAX_PACK_BYTES}"
+    )]
+    TooLarge {
+        /// The size of the blob.
+        pack_bytes: usize,
+    },
     /// An item exceeds the blob.
     #[error("the pack is truncated at item_index={item_index}")]
     Truncated {
@@ -28,11 +36,16 @@ pub enum UnpackError {
 
 /// Returns the items of a blob from [`Device::send_packed`](crate::Device::send_packed), in order.
 pub fn unpack_blob(mut data: Bytes) -> Result<Vec<Bytes>, UnpackError> {
+    let pack_bytes = data.len();
     let mut unread = data.strip_prefix(&MAGIC).ok_or(UnpackError::NotPacked)?;
     codec::decode_next::<u32>(&mut unread).map_err(|_| UnpackError::NotPacked)?;
     data.advance(data.len() - unread.len());
     let mut items = Vec::new();
     while !data.is_empty() {
+        // Otherwise each of 16 million zeros would be an item.
+        if !items.is_empty() && pack_bytes > MAX_PACK_BYTES {
+            return Err(UnpackError::TooLarge { pack_bytes });
+        }
         let (mut unread, item_index) = (&data[..], items.len());
         let item_bytes = codec::decode_next::<usize>(&mut unread).ok();
         let item_bytes = item_bytes.filter(|&item_bytes| item_bytes <= unread.len());
@@ -78,6 +91,18 @@ mod tests {
             }
             assert_eq!(unpacked, items);
         }
+    }
+
+    #[test]
+    fn rejects_several_items_above_the_size_of_a_pack() {
+        let build_pack =
+            |pack_bytes: usize| [&MAGIC[..], &vec![0; pack_bytes - MAGIC.len()]].concat();
+        assert!(unpack_blob(build_pack(MAX_PACK_BYTES).into()).is_ok());
+        let pack_bytes = MAX_PACK_BYTES + 1;
+        assert_eq!(
+            unpack_blob(build_pack(pack_bytes).into()),
+            Err(UnpackError::TooLarge { pack_bytes })
+        );
     }
 
     #[test]

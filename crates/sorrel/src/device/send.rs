@@ -41,14 +41,17 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
         };
         let receipt = client.send_with_options(data.clone(), options).await?;
         let seq = receipt.seq;
-        let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
+        // It only sizes the display, and an error from here on must name the blob.
+        let status = client.get_status().await;
+        let recipient_count = status.map_or(0, |status| status.members.len().saturating_sub(1));
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
         let (subject, wait) = (format!("blob seq={seq}"), client.wait_until_sent(&receipt));
         wait_for_relay(client, timeout, &subject, wait).await?;
         // The blob is sent either way, and unsent acknowledgments stay due.
         flush_before_exit(client).await;
         drop(display);
-        print_line(format_args!("sent seq={seq} id={}", receipt.id))?;
+        print_line(format_args!("sent seq={seq} id={}", receipt.id))
+            .with_context(|| format!("{subject} is sent"))?;
         wait_for_credit_command(client, timeout).await;
         Ok(())
     };
@@ -64,7 +67,8 @@ pub async fn delete_blobs(arguments: DeleteArguments) -> anyhow::Result<()> {
         // This also releases the copies in the members' mailboxes.
         flush_before_exit(client).await;
         drop(display);
-        print_line(format_args!("deleted blob_count={}", arguments.ids.len()))?;
+        print_line(format_args!("deleted blob_count={}", arguments.ids.len()))
+            .context("the deletion is sent")?;
         wait_for_credit_command(client, arguments.timeout).await;
         Ok(())
     };

@@ -338,3 +338,23 @@ async fn rejects_a_cursor_that_precedes_pruned_entries() {
         );
     }
 }
+
+#[tokio::test]
+async fn commits_writes_in_the_order_of_their_calls_before_a_close() {
+    let relay = TestRelay::start().await;
+    let [phone] = relay.create_group(["a"], LONG_RELEASE_AFTER).await;
+    // They exceed what may wait for a commit.
+    let photos = vec![(None, vec![0; 6 << 20].into()); 4];
+
+    let (batch, packs, empty, ()) = tokio::join!(
+        biased;
+        phone.send_batch(photos),
+        phone.send_packed(vec!["caption".into()], Default::default()),
+        phone.send(None, ""),
+        phone.close(),
+    );
+
+    let receipts = [batch.unwrap(), packs.unwrap(), vec![empty.unwrap()]].concat();
+    let seqs = Vec::from_iter(receipts.iter().map(|receipt| receipt.seq));
+    assert_eq!(seqs, [1, 2, 3, 4, 5, 6]);
+}
