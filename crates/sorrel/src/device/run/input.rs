@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
-use serde::Deserialize;
-use serde_json::Value;
+use serde::de::{Error as _, IgnoredAny};
+use serde::{Deserialize, Deserializer};
 use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend, RecordId, SendOptions};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -26,28 +26,60 @@ const READ_AHEAD_BYTES: usize = MAX_LINE_BYTES;
 /// Most lines whose outcome is not yet written. A blocked standard output stops reading here.
 const MAX_UNREPORTED_LINE_COUNT: usize = 65_536;
 
+/// Most bytes of a key or a message that an unreported line keeps. A message can quote the line.
+const MAX_REPORTED_TEXT_BYTES: usize = 4096;
+
 /// What became of one input line.
 pub struct LineOutcome {
     pub key: Option<String>,
     pub result: Result<PendingSend, String>,
 }
 
+impl LineOutcome {
+    fn new(key: Option<String>, result: Result<PendingSend, String>) -> Self {
+        let shorten_message = |message: String| {
+            message[..message.floor_char_boundary(MAX_REPORTED_TEXT_BYTES)].into()
+        };
+        Self {
+            key: key.filter(|key| key.len() <= MAX_REPORTED_TEXT_BYTES),
+            result: result.map_err(shorten_message),
+        }
+    }
+}
+
+/// It is flat, because a tagged enum would first build the whole line as a tree, of 30 times its size.
 #[derive(Deserialize)]
-#[serde(tag = "op", rename_all = "snake_case")]
-enum Request {
-    Send {
-        key: Option<String>,
-        data: String,
-        #[serde(default)]
-        silent: bool,
-        #[serde(default)]
-        retain: bool,
-        #[serde(default)]
-        replaces: Vec<String>,
-    },
-    Delete {
-        ids: Vec<String>,
-    },
+#[serde(deny_unknown_fields)]
+struct Request {
+    op: OperationName,
+    key: Option<String>,
+    data: Option<String>,
+    silent: Option<bool>,
+    retain: Option<bool>,
+    replaces: Option<Vec<ListedId>>,
+    ids: Option<Vec<ListedId>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum OperationName {
+    Send,
+    Delete,
+}
+
+/// It ends a list at the first malformed ID, so the list stays smaller than its text.
+struct ListedId(RecordId);
+
+impl<'de> Deserialize<'de> for ListedId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        (String::deserialize(deserializer)?.parse().map(Self)).map_err(D::Error::custom)
+    }
+}
+
+/// What an error reports of an invalid request.
+#[derive(Deserialize)]
+struct RequestKey {
+    key: Option<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -91,7 +123,7 @@ async fn read_lines(
     let read_ahead_bytes = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
     let report_error = async |key, message| {
         let result = Err(message);
-        let _ = outcomes.send(LineOutcome { key, result }).await;
+        let _ = outcomes.send(LineOutcome::new(key, result)).await;
     };
     loop {
         let request = match read_line(&mut input) {
@@ -138,7 +170,8 @@ async fn submit_sends(
     mut spool: SendSpool,
     outcomes: mpsc::Sender<LineOutcome>,
 ) {
-    let report_outcome = async |key, result| drop(outcomes.send(LineOutcome { key, result }).await);
+    let report_outcome =
+        async |key, result| drop(outcomes.send(LineOutcome::new(key, result)).await);
     let submit_send = async |options: SendOptions, data: Vec<u8>| {
         let key = options.key.clone();
         let result = client.start_send_with_options(data, options).await;
@@ -216,45 +249,64 @@ type Parsed<T> = (Option<String>, T);
 /// Returns the operation, or the key with the error message.
 fn parse_request(line: &[u8]) -> Result<Operation, Parsed<String>> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
-    let value: Value = serde_json::from_slice(line)
-        .map_err(|error| (None, format!("the line is not JSON: {error}")))?;
-    if !value.is_object() {
+    // Serde would take an array for the fields in their order.
+    if !line.trim_ascii_start().starts_with(b"{") {
+        serde_json::from_slice::<IgnoredAny>(line)
+            .map_err(|error| (None, describe_error(&error)))?;
         return Err((None, "the line is not a JSON object".into()));
     }
-    let reported_key = value["key"].as_str().map(str::to_owned);
-    let convert_request = |request| match request {
-        Request::Send {
-            key,
-            data,
-            silent,
-            retain,
-            replaces,
-        } => {
-            let options = SendOptions {
-                key,
-                is_silent: silent,
-                is_retained: retain,
-                replaces: parse_ids(replaces)?,
-            };
-            let data = STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], ""));
-            Ok(Operation::Send(
-                options,
-                data.map_err(|error| format!("data is not base64: {error}"))?,
-            ))
-        }
-        Request::Delete { ids } => parse_ids(ids).map(Operation::Delete),
-    };
-    (serde_json::from_value(value).map_err(|error| format!("invalid request: {error}")))
+    (serde_json::from_slice(line).map_err(|error| describe_error(&error)))
         .and_then(convert_request)
-        .map_err(|message| (reported_key, message))
+        .map_err(|message| {
+            let request = serde_json::from_slice::<RequestKey>(line);
+            (request.ok().and_then(|request| request.key), message)
+        })
 }
 
-fn parse_ids(ids: Vec<String>) -> Result<Vec<RecordId>, String> {
-    let ids = ids.iter().map(|id| {
-        id.parse()
-            .map_err(|error| format!("invalid request: {error}"))
-    });
-    ids.collect()
+fn describe_error(error: &serde_json::Error) -> String {
+    match error.is_data() {
+        true => format!("invalid request: {error}"),
+        false => format!("the line is not JSON: {error}"),
+    }
+}
+
+fn convert_request(request: Request) -> Result<Operation, String> {
+    let unwrap_ids = |ids: Vec<ListedId>| Vec::from_iter(ids.into_iter().map(|id| id.0));
+    match request {
+        Request {
+            op: OperationName::Send,
+            data: Some(data),
+            ids: None,
+            ..
+        } => {
+            let options = SendOptions {
+                key: request.key,
+                is_silent: request.silent.unwrap_or(false),
+                is_retained: request.retain.unwrap_or(false),
+                replaces: unwrap_ids(request.replaces.unwrap_or_default()),
+            };
+            let data = STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], ""));
+            let data = data.map_err(|error| format!("data is not base64: {error}"))?;
+            Ok(Operation::Send(options, data))
+        }
+        Request {
+            op: OperationName::Delete,
+            ids: Some(ids),
+            key: None,
+            data: None,
+            silent: None,
+            retain: None,
+            replaces: None,
+        } => Ok(Operation::Delete(unwrap_ids(ids))),
+        Request {
+            op: OperationName::Send,
+            ..
+        } => Err("invalid request: `send` needs `data`, and takes no `ids`".into()),
+        Request {
+            op: OperationName::Delete,
+            ..
+        } => Err("invalid request: `delete` needs `ids`, and takes no other field".into()),
+    }
 }
 
 #[cfg(test)]
@@ -341,6 +393,10 @@ mod tests {
                 Some(Operation::Delete(ids)),
             ),
             (json!({"op": "delete", "ids": ["01"]}), None),
+            (json!({"op": "delete", "ids": [], "retain": true}), None),
+            (json!({"op": "send", "data": "", "ids": []}), None),
+            (json!({"op": "send", "data": "", "is_retained": true}), None),
+            (json!(["send", null, "", null, null, null, null]), None),
         ] {
             assert_eq!(parse_request(request.to_string().as_bytes()).ok(), expected);
         }
