@@ -1,36 +1,31 @@
-// A chat between this browser and a command-line device. It keeps no state of its own: each start reads
-// the inbox and the own blobs from their beginning.
+// A chat between this browser and a command-line device. Each start reads the inbox and the own blobs from
+// their beginning.
 
 // An app with a bundler imports from "sorrel".
 import { Client, SorrelError } from "../dist/browser/index.js";
+import { getElement, removeMessages, showMessage } from "./messages.js";
 
-const MAX_SHOWN_BYTES = 10_000;
-
-/** @type {{ storageName: string, relayUrl: string, addCommand: string }} */
+/** @type {{ storageName: string, relayUrl: string, addCommand: string, syncCommand: string }} */
 const config = await (await fetch("config.json")).json();
 
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLInputElement} */ (document.getElementById(id));
-}
+const STATUS_TEXTS = {
+  offline: "Offline",
+  connecting: "Connecting to the relay",
+  pending: "Syncing",
+  notInGroup: "Not linked yet",
+  waiting: `Earlier messages are on another device. To get them, run: ${config.syncCommand}`,
+  synced: "Up to date",
+  removed: "This browser was removed from the group",
+  forked: "The relay has split the group",
+};
 
-/**
- * Names and messages come from other devices, so they enter the page only as text.
- * @param {string} senderName
- * @param {Uint8Array | string} data
- */
-function showMessage(senderName, data) {
-  const [item, name] = [document.createElement("li"), document.createElement("bdi")];
-  name.textContent = senderName;
-  const text = typeof data === "string" ? data : new TextDecoder().decode(data.subarray(0, MAX_SHOWN_BYTES));
-  item.append(name, `: ${text}`);
-  getElement("messages").append(item);
-}
+/** The own messages that the relay has not confirmed, in their order. */
+const unsentMessages = new Map();
 
 /** @param {unknown} error */
 function showError(error) {
-  getElement("status").textContent = String(error);
-  getElement("relink").hidden = !(error instanceof SorrelError && ["storageLost", "removed"].includes(error.kind));
+  getElement("error").textContent = error instanceof Error ? error.message : String(error);
+  if (error instanceof SorrelError && error.kind === "storageLost") getElement("relink").hidden = false;
 }
 
 /** @returns {Promise<Client>} */
@@ -39,19 +34,24 @@ async function openClient() {
     return await Client.open(config.storageName);
   } catch (error) {
     if (!(error instanceof SorrelError && error.kind === "deviceNotFound")) throw error;
-    // Without it, the browser may evict the device when its disk is low.
-    await navigator.storage.persist();
-    return Client.link(config.storageName, { relayUrl: config.relayUrl, name: "Browser" });
   }
+  // Without it, the browser may evict the device when its disk is low.
+  await navigator.storage.persist();
+  return Client.link(config.storageName, { relayUrl: config.relayUrl, name: "Browser" }).catch((error) => {
+    // Another tab has been faster.
+    if (error.kind === "deviceExists") return Client.open(config.storageName);
+    throw error;
+  });
 }
 
 /** @param {Client} client */
 function showProgress(client) {
   const [{ connection, phase, storageError, rejection }, linkCode] = [client.getProgress(), client.getLinkCode()];
-  const error = storageError ?? rejection;
-  if (error) return showError(new SorrelError(error.kind, error.message));
-  if (phase.type === "removed") return showError(new SorrelError("removed", "this browser was removed"));
-  getElement("status").textContent = connection.type === "connected" ? phase.type : connection.type;
+  const isExcluded = phase.type === "removed" || phase.type === "forked";
+  const state = connection.type === "connected" || isExcluded ? phase.type : connection.type;
+  getElement("status").textContent =
+    (storageError ?? rejection)?.message ?? STATUS_TEXTS[/** @type {keyof typeof STATUS_TEXTS} */ (state)];
+  getElement("relink").hidden = !isExcluded && storageError?.kind !== "storageLost";
   getElement("link-command").textContent = `${config.addCommand} ${linkCode}`;
   getElement("linking").hidden = !linkCode;
   getElement("composer").hidden = Boolean(linkCode);
@@ -65,17 +65,26 @@ async function showOwnMessages(client) {
   /** @type {import("../dist/types.js").BlobId | undefined} */
   let lastBlob;
   const showNewBlobs = async () => {
-    for (let blobs = await client.readOwnBlobs(lastBlob); blobs.length > 0;) {
-      for (const blob of blobs) showMessage("You", blob.data);
+    for (
+      let blobs = await client.readOwnBlobs(lastBlob);
+      blobs.length > 0;
+      blobs = await client.readOwnBlobs(lastBlob)
+    ) {
+      for (const blob of blobs)
+        unsentMessages.set({ sender: blob.sender, seq: blob.seq }, showMessage(blob, "You", "own unsent"));
       lastBlob = blobs.at(-1);
-      blobs = await client.readOwnBlobs(lastBlob);
+    }
+    for (const [blobId, item] of unsentMessages) {
+      if ((await client.getBlobState(blobId)) === "queued") break;
+      item?.classList.remove("unsent");
+      unsentMessages.delete(blobId);
     }
   };
   let reading = Promise.resolve();
   const scheduleReading = () => {
     reading = reading.then(showNewBlobs).catch(showError);
   };
-  await client.subscribeEvents(({ type }) => ["accepted", "resubscribed"].includes(type) && scheduleReading());
+  await client.subscribeEvents(({ type }) => ["accepted", "sent", "resubscribed"].includes(type) && scheduleReading());
   scheduleReading();
 }
 
@@ -83,32 +92,61 @@ async function showOwnMessages(client) {
 async function showInbox(client) {
   for await (const { content } of client.followInbox()) {
     if (content.type === "blob" || content.type === "backfill") {
-      showMessage((await client.getDeviceName(content.sender)) ?? content.sender, content.data);
+      showMessage(content, (await client.getDeviceName(content.sender)) ?? content.sender);
+    } else if (content.type === "deletion") {
+      removeMessages(content.ids);
     } else if (content.type === "lost" || content.type === "lostHistory") {
-      showMessage("Sorrel", "some messages are lost");
+      showError("Some earlier messages are lost");
     }
   }
 }
 
-/** @type {Client | undefined} */
-let openedClient;
+/**
+ * The text leaves the box only once it is committed.
+ * @param {Client} client
+ */
+async function sendText(client) {
+  const textBox = getElement("text");
+  if (textBox.readOnly) return;
+  textBox.readOnly = true;
+  try {
+    // With a key, the send is repeated safely if the leading tab closes meanwhile.
+    await client.send(textBox.value, { key: crypto.randomUUID() });
+    [textBox.value, getElement("error").textContent] = ["", ""];
+  } catch (error) {
+    showError(error);
+  }
+  textBox.readOnly = false;
+}
+
+// The erasure waits until every tab has closed the device.
+const otherTabs = new BroadcastChannel(config.storageName);
+otherTabs.onmessage = () => location.reload();
+const opening = openClient();
 
 getElement("relink").onclick = async () => {
-  await openedClient?.close();
-  await Client.erase(config.storageName);
-  location.reload();
+  if (unsentMessages.size > 0 && !confirm(`This erases ${unsentMessages.size} unsent messages.`)) return;
+  await opening.then(
+    (client) => client.close(),
+    () => {},
+  );
+  const erasure = Client.erase(config.storageName);
+  otherTabs.postMessage("reload");
+  await erasure.then(() => location.reload(), showError);
 };
 
 try {
-  const client = await openClient();
-  openedClient = client;
+  const client = await opening;
   client.watchProgress(() => showProgress(client));
   showProgress(client);
   getElement("composer").onsubmit = (event) => {
     event.preventDefault();
-    // With a key, the send is repeated safely if the leading tab closes meanwhile.
-    client.send(getElement("text").value, { key: crypto.randomUUID() }).catch(showError);
-    getElement("text").value = "";
+    void sendText(client);
+  };
+  getElement("text").onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    getElement("text").form?.requestSubmit();
   };
   await Promise.all([showOwnMessages(client), showInbox(client)]);
 } catch (error) {

@@ -25,6 +25,7 @@ const SECURITY_POLICY = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval
 export async function serveFiles(root, pages, port) {
   const server = createServer(async (request, response) => {
     const [path = ""] = (request.url ?? "").split("?");
+    if (path === "/") return response.writeHead(302, { Location: "/example/index.html" }).end();
     // Another site's name that resolves to this address must not read the relay URL.
     const isLocal = /^(localhost|127\.0\.0\.1):\d+$/.test(request.headers.host ?? "");
     const isFile = /^\/(dist|example)(\/\w+)+\.\w+$/.test(path);

@@ -2,9 +2,8 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync, rmSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { setTimeout } from "node:timers/promises";
 
 export const EXECUTABLE = process.env.SORREL_EXECUTABLE ?? "sorrel";
 
@@ -19,10 +18,8 @@ export const EXECUTABLE = process.env.SORREL_EXECUTABLE ?? "sorrel";
  * @param {string[]} options
  */
 export async function startRelay(directory, options = []) {
-  const manifestPath = join(directory, "cluster.json");
-  rmSync(manifestPath, { force: true });
   const child = spawn(EXECUTABLE, ["cluster", "up", "--dir", directory, ...options], {
-    stdio: ["ignore", "ignore", "pipe"],
+    stdio: ["ignore", "pipe", "pipe"],
   });
   let errorText = "";
   child.stderr.on("data", (chunk) => (errorText += chunk));
@@ -33,12 +30,12 @@ export async function startRelay(directory, options = []) {
   const kill = () => child.kill();
   process.once("exit", kill);
   child.once("close", () => process.off("exit", kill));
-  while (!existsSync(manifestPath)) {
-    if (await Promise.race([exit, setTimeout(100)])) throw new Error(`the relay has exited: ${errorText}`);
-  }
+  // It prints its URL once it has written the manifest.
+  const isReady = await Promise.race([once(child.stdout, "data").then(() => true), exit.then(() => false)]);
+  if (!isReady) throw new Error(`the relay has exited: ${errorText.trim()}`);
   return {
     /** @type {Manifest} */
-    manifest: JSON.parse(readFileSync(manifestPath, "utf8")),
+    manifest: JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")),
     async stop() {
       child.kill();
       await exit;

@@ -16,7 +16,15 @@ const { values } = parseArgs({ options: { dir: { type: "string" }, port: { type:
 const directory = resolve(values.dir ?? join(packageDirectory, "../../target/web-example"));
 const deviceDirectory = join(directory, "terminal");
 
-const relay = await startRelay(join(directory, "relay"));
+/** @param {Error} error */
+function exitWithError(error) {
+  console.error(`error: ${error.message}`);
+  return process.exit(1);
+}
+
+const pages = new Map();
+const { origin } = await serveFiles(packageDirectory, pages, Number(values.port ?? 8080)).catch(exitWithError);
+const relay = await startRelay(join(directory, "relay")).catch(exitWithError);
 for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => relay.stop().then(() => process.exit()));
 const { url, web_url: relayUrl } = relay.manifest;
 if (!existsSync(deviceDirectory)) {
@@ -30,9 +38,8 @@ const formatCommand = (name) => `${quoteWord(EXECUTABLE)} device ${name} --dir $
 
 // A browser keeps one device for each relay.
 const storageName = `chat-${createHash("sha256").update(url).digest("hex").slice(0, 16)}`;
-const config = JSON.stringify({ storageName, relayUrl, addCommand: formatCommand("add") });
-const pages = new Map([["/example/config.json", config]]);
-const { origin } = await serveFiles(packageDirectory, pages, Number(values.port ?? 8080));
+const commands = { addCommand: formatCommand("add"), syncCommand: formatCommand("recv") };
+pages.set("/example/config.json", JSON.stringify({ storageName, relayUrl, ...commands }));
 console.log(`Open ${origin}/example/index.html, and run the command that it shows. Then:
   echo hello | ${formatCommand("send")}
   ${formatCommand("recv")} --follow`);
