@@ -39,9 +39,17 @@ const COMMANDS = {
   },
   async recv(client) {
     const deadline = performance.now() + 1000 * Number.parseFloat(values.timeout ?? "30s");
+    // A sync waits for space until its time limit.
+    const storageFailure = new Promise((_, reject) => {
+      const checkStorage = () => performance.now() > deadline && client.getProgress().storageError;
+      setInterval(() => checkStorage() && reject(checkStorage()), 100).unref();
+    });
+    storageFailure.catch(() => {});
     try {
-      for (let outcome; (outcome = await client.syncOnce(SYNC_TIMEOUT_MS)).type !== "synced"; ) {
-        if (performance.now() > deadline) throw new Error(`outcome=${outcome.type}`);
+      for (;;) {
+        const { type } = await Promise.race([client.syncOnce(SYNC_TIMEOUT_MS), storageFailure]);
+        if (type === "synced") break;
+        if (performance.now() > deadline) throw new Error(`outcome=${type}`);
       }
     } finally {
       await printInbox(client);

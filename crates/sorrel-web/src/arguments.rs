@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use js_sys::{Array, JsString, Number, Reflect, Uint8Array};
 use sorrel_client::{
-    BlobId, BlobSelector, Cursor, DeviceId, LinkCode, PushEndpoint, RecordId, RelayUrl,
-    SendOptions, WebPushKeys,
+    BlobId, BlobSelector, ClientError, Cursor, DeviceError, DeviceId, LinkCode, MAX_BLOB_BYTES,
+    PushEndpoint, RecordId, RelayUrl, SendOptions, WebPushKeys,
 };
 use wasm_bindgen::{JsCast, JsValue};
 
@@ -14,6 +14,9 @@ use crate::error::CallError;
 
 /// A JavaScript timer takes at most 2^31 ms, so a longer time limit is shortened to this.
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 24 * 60 * 60);
+
+/// Far above any key, ID, name or URL.
+const MAX_TEXT_LENGTH: usize = 1 << 16;
 
 pub type Parsed<T> = Result<T, CallError>;
 
@@ -50,6 +53,24 @@ impl Arguments {
     }
 }
 
+/// Returns the length of a `Uint8Array` or a string without copying it. UTF-8 has up to three bytes for each unit.
+pub fn measure_data(value: &JsValue) -> usize {
+    let length =
+        (value.dyn_ref().map(Uint8Array::length)).or_else(|| value.dyn_ref().map(JsString::length));
+    length.unwrap_or(0) as usize
+}
+
+/// `as_string` replaces each lone surrogate by U+FFFD, so two idempotency keys could become equal.
+fn convert_string(value: JsValue, name: &str) -> Parsed<String> {
+    let text = require_type(value.as_string(), name, "a string")?;
+    let is_exact = !text.contains('\u{fffd}') || JsString::from(value).is_valid_utf16();
+    require_type(
+        is_exact.then_some(text),
+        name,
+        "a string without a lone surrogate",
+    )
+}
+
 fn require_type<T>(value: Option<T>, name: &str, expected: &str) -> Parsed<T> {
     value.ok_or_else(|| CallError::from_invalid_argument(name, format_args!("expected {expected}")))
 }
@@ -79,12 +100,12 @@ macro_rules! parse_with {
     )+};
 }
 
+parse_with!(JsValue => |value, _name| Ok(value));
 parse_with!(bool => |value, name| require_type(value.as_bool(), name, "a boolean"));
-// The conversion replaces each lone surrogate by U+FFFD, so two idempotency keys could become equal.
 parse_with!(String => |value, name| {
-    let text = require_type(value.as_string(), name, "a string")?;
-    let is_exact = !text.contains('\u{fffd}') || JsString::from(value).is_valid_utf16();
-    require_type(is_exact.then_some(text), name, "a string without a lone surrogate")
+    let is_short = measure_data(&value) <= MAX_TEXT_LENGTH;
+    require_type(is_short.then_some(()), name, &format!("a string of at most {MAX_TEXT_LENGTH} characters"))?;
+    convert_string(value, name)
 });
 parse_with!(Arguments => |value, name| {
     require_type(value.is_object().then_some(Self(value)), name, "an object")
@@ -100,8 +121,14 @@ parse_with!(Duration => |value, name| {
 });
 parse_with!(TimeLimit => |value, name| Ok(Self(Duration::from_js(value, name)?.min(MAX_TIME_LIMIT))));
 parse_with!(Bytes => |value, name| {
-    let bytes = value.dyn_ref().map(Uint8Array::to_vec).or_else(|| value.as_string().map(Into::into));
-    require_type(bytes.map(Into::into), name, "a Uint8Array or a string")
+    let data_bytes = measure_data(&value);
+    if data_bytes > MAX_BLOB_BYTES {
+        return Err(ClientError::from(DeviceError::BlobTooLarge { blob_bytes: data_bytes }).into());
+    }
+    match value.is_string() {
+        true => convert_string(value, name).map(Into::into),
+        false => require_type(value.dyn_ref().map(Uint8Array::to_vec), name, "a Uint8Array or a string").map(Into::into),
+    }
 });
 parse_with!(Cursor, DeviceId, LinkCode, RecordId, RelayUrl => |value, name| {
     (String::from_js(value, name)?.parse()).map_err(|cause| CallError::from_invalid_argument(name, cause))

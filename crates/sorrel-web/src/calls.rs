@@ -7,7 +7,7 @@ use crate::arguments::{Arguments, Parsed, TimeLimit};
 use crate::error::CallError;
 use crate::values::ToJs;
 
-/// Runs `method`. A call that waits fails after the argument `timeLimitMs`, if there is one.
+/// Runs `method`, unless it is `sendBatch`. A call that waits fails after the argument `timeLimitMs`, if there is one.
 pub async fn run_call(mut client: Client, method: &str, arguments: Arguments) -> Parsed<JsValue> {
     if let Some(TimeLimit(time_limit)) = arguments.read("timeLimitMs")? {
         client = client.with_time_limit(time_limit);
@@ -23,12 +23,6 @@ pub async fn run_call(mut client: Client, method: &str, arguments: Arguments) ->
         "send" => {
             let data: bytes::Bytes = arguments.read("data")?;
             call!(send_with_options(data, arguments.read_send_options()?))
-        }
-        "sendBatch" => {
-            let read_send = |blob: &Arguments| Ok((blob.read_send_options()?, blob.read("data")?));
-            let blobs: Vec<Arguments> = arguments.read("blobs")?;
-            let blobs = blobs.iter().map(read_send).collect::<Parsed<_>>()?;
-            call!(send_batch_with_options(blobs))
         }
         "sendPacked" => call!(send_packed(
             arguments.read("items")?,

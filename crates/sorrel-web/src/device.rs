@@ -1,15 +1,16 @@
 //! The objects that the worker holds.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
 use js_sys::{Function, Promise};
-use sorrel_client::{Client, EventStream, Progress};
+use sorrel_client::{Client, ClientError, EventStream, Progress};
 use tokio::sync::{Mutex, watch};
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::future_to_promise;
+use wasm_bindgen_futures::{JsFuture, future_to_promise};
 
+use crate::admission::Admission;
 use crate::arguments::Arguments;
-use crate::calls::run_call;
 use crate::error::CallError;
 use crate::options::{read_config, read_options};
 use crate::values::ToJs;
@@ -21,6 +22,7 @@ const EVENT_CAPACITY: usize = 65_536;
 #[wasm_bindgen]
 pub struct Device {
     client: Client,
+    admission: Rc<Admission>,
     progress: RefCell<watch::Receiver<Progress>>,
 }
 
@@ -35,7 +37,7 @@ impl Device {
         mode: String,
         location: String,
         options: JsValue,
-        fetch_tokens: Option<Function>,
+        fetch_tokens: Function,
     ) -> Result<Device, CallError> {
         let arguments = Arguments(options);
         let options = read_options(&arguments, fetch_tokens)?;
@@ -49,13 +51,33 @@ impl Device {
             }
         };
         let progress = client.watch_progress().into();
-        Ok(Self { client, progress })
+        Ok(Self {
+            client,
+            admission: Rc::default(),
+            progress,
+        })
     }
 
-    /// Runs a method of the package's `Client`. Sends take their sequence numbers in the order of the calls.
-    pub fn call(&self, method: String, arguments: JsValue) -> Promise {
-        let client = self.client.clone();
-        future_to_promise(async move { Ok(run_call(client, &method, Arguments(arguments)).await?) })
+    /// Runs a method of the package's `Client`. Calls start in their order. Once `cancellation` has resolved,
+    /// the call takes no further step, and fails.
+    pub fn call(
+        &self,
+        method: String,
+        arguments: JsValue,
+        cancellation: Option<Promise>,
+    ) -> Promise {
+        let (client, admission) = (self.client.clone(), Rc::clone(&self.admission));
+        future_to_promise(async move {
+            let call = admission.run_call(client, &method, Arguments(arguments));
+            let Some(cancellation) = cancellation else {
+                return Ok(call.await?);
+            };
+            tokio::select! {
+                biased;
+                _ = JsFuture::from(cancellation) => Err(CallError::from(ClientError::Closed).into()),
+                result = call => Ok(result?),
+            }
+        })
     }
 
     /// Returns the link code, until the device is in a group.
@@ -93,6 +115,7 @@ impl Device {
 
     /// Commits the calls made so far, and releases the files.
     pub async fn close(&self) {
+        self.admission.wait_for_earlier_calls().await;
         self.client.close().await;
     }
 }

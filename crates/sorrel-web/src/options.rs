@@ -20,10 +20,7 @@ pub fn read_config(arguments: &Arguments) -> Parsed<DeviceConfig> {
 }
 
 /// The device starts offline, so that a subscriber misses no event.
-pub fn read_options(
-    arguments: &Arguments,
-    fetch_tokens: Option<Function>,
-) -> Parsed<ClientOptions> {
+pub fn read_options(arguments: &Arguments, fetch_tokens: Function) -> Parsed<ClientOptions> {
     let key: Bytes = arguments.read("storageKey")?;
     let key = (*key).try_into().map_err(|_| {
         let cause = format_args!("key_bytes={}, expected 32", key.len());
@@ -32,7 +29,7 @@ pub fn read_options(
     let mut options = ClientOptions {
         is_online: false,
         channel_lifetime: arguments.read("channelLifetimeMs")?,
-        credit_source: fetch_tokens.map(build_credit_source),
+        credit_source: Some(build_credit_source(fetch_tokens)),
         ..ClientOptions::default()
     };
     options.storage.key = Some(StorageKey::new(key));

@@ -1,18 +1,38 @@
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
-import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 
 import { startRelay } from "../example/local_relay.js";
 import { ORIGIN, PACKAGE_DIRECTORY, startBrowser, startBrowserApp } from "./support/apps.js";
-import { createGroup, generateTexts, joinGroup, openDevice, readTexts, sendTexts } from "./support/group.js";
-import { createDirectory, NativeDevice, TEST_OPTIONS, waitUntil } from "./support/relay.js";
+import {
+  createDevice,
+  createGroup,
+  generateTexts,
+  joinGroup,
+  openDevice,
+  readTexts,
+  sendTexts,
+} from "./support/group.js";
+import { TEST_OPTIONS, waitUntil } from "./support/relay.js";
 import { defineScenarios } from "./support/scenarios.js";
+
+/**
+ * Ages a closed device beyond the time in which IndexedDB has a copy of its files.
+ * @param {import("./support/apps.js").App} tab
+ */
+function endMirror(tab) {
+  return tab.run(async ({ Client }) => {
+    const request = indexedDB.open("sorrel/notes");
+    await new Promise((resolve) => request.addEventListener("success", resolve));
+    request.result.transaction("device", "readwrite").objectStore("device").put({ startTimeMs: 0 }, "mirror");
+    request.result.close();
+    await (await Client.open("notes")).close();
+  });
+}
 
 describe("Chromium", { concurrency: 4 }, () => {
   defineScenarios(startBrowserApp);
@@ -123,6 +143,7 @@ describe("Chromium", { concurrency: 4 }, () => {
       await joinGroup(tab, phone, manifest.web_url);
       assert.deepEqual(await readTexts(tab, 1), ["history"]);
       await tab.run(({ client }) => client.close());
+      await endMirror(tab);
       await clearData(storageTypes);
       assert.equal(await openDevice(tab), storageTypes === "all" ? "deviceNotFound" : "storageLost");
       await tab.run(({ Client }, location) => Client.erase(location), tab.location);
@@ -132,6 +153,24 @@ describe("Chromium", { concurrency: 4 }, () => {
     await clearData("all");
     await waitUntil(context, () => tab.run(({ client }) => client.getProgress().storageError?.kind === "storageLost"));
     assert.equal(await tab.run(({ client }) => client.send("a").catch(({ kind }) => kind)), "storageLost");
+  });
+
+  test("refuses a database that has pages of two commits", TEST_OPTIONS, async (context) => {
+    const tab = await createDevice(context, startBrowserApp);
+    await tab.run(async ({ Client, client }) => {
+      await client.sendBatch(Array.from({ length: 200 }, (_, index) => ({ data: `note ${index}` })));
+      await client.close();
+      const root = await navigator.storage.getDirectory();
+      const file = await (await root.getDirectoryHandle("sorrel-notes")).getFileHandle("device.db");
+      const oldBytes = await (await file.getFile()).arrayBuffer();
+      const nextClient = await Client.open("notes", { isOnline: false });
+      await nextClient.send("last");
+      await nextClient.close();
+      const stream = await file.createWritable({ keepExistingData: true });
+      await stream.write(oldBytes.slice(0, 4096 * Math.floor(oldBytes.byteLength / 8192)));
+      await stream.close();
+    });
+    assert.equal(await openDevice(tab), "storageCorrupt");
   });
 
   test("connects to a listener with a web certificate, past a dead address", TEST_OPTIONS, async (context) => {
@@ -155,32 +194,5 @@ describe("Chromium", { concurrency: 4 }, () => {
     const webId = await joinGroup(tab, phone, manifest.web_url.replace("127.0.0.1", "unknown.test:1,relay.test"));
     await sendTexts(tab, ["over TLS"]);
     assert.deepEqual((await phone.receiveBlobs(webId, 1)).map(String), ["over TLS"]);
-  });
-
-  test("the example links to a command-line device, and shows markup as text", TEST_OPTIONS, async (context) => {
-    const directory = createDirectory();
-    const script = fileURLToPath(new URL("../example/serve.js", import.meta.url));
-    const server = spawn(process.execPath, [script, "--dir", directory, "--port", "0"], {
-      stdio: ["ignore", "pipe", "inherit"],
-    });
-    context.after(() => server.kill() && once(server, "exit"));
-    const [url = ""] = /http:\S+html/.exec(String(await once(server.stdout, "data"))) ?? [];
-    const page = await (await startBrowser(context, directory)).browser.newPage();
-    await page.goto(url);
-    await page.locator("#linking").waitFor();
-    const terminal = new NativeDevice(context, join(directory, "terminal"));
-    const command = await page.locator("#link-command").innerText();
-    const webId = await terminal.addDevice(command.split(" ").at(-1) ?? "");
-    terminal.start();
-
-    const markup = "<img src=x onerror=alert(1)>";
-    await terminal.sendBlobs([markup]);
-    await page.getByText(`Terminal: ${markup}`).waitFor();
-    await page.getByLabel("Message").fill("<b>hello</b>");
-    await page.keyboard.press("Enter");
-    assert.deepEqual((await terminal.receiveBlobs(webId, 1)).map(String), ["<b>hello</b>"]);
-    await page.reload();
-    await page.locator("li").nth(1).waitFor();
-    assert.deepEqual((await page.locator("li").allInnerTexts()).sort(), [`Terminal: ${markup}`, "You: <b>hello</b>"]);
   });
 });

@@ -1,4 +1,6 @@
+import { copyData, copyOptions, measureBlob, requireArray, SEND_OPTION_NAMES } from "./arguments.js";
 import { SorrelError } from "./error.js";
+import { REQUEST_OVERHEAD_BYTES, type RequestOptions } from "./requests.js";
 import type { Session } from "./session.js";
 import type {
   BlobData,
@@ -24,7 +26,7 @@ const DEFAULT_PAGE_ENTRIES = 1000;
 
 /**
  * One open device. A result is returned only after it is durable. Every call works offline except those
- * that wait or change the group. Calls reject with a `SorrelError`.
+ * that wait or change the group. Calls start in their order, and reject with a `SorrelError`.
  */
 export class DeviceClient {
   readonly #session: Session;
@@ -70,24 +72,32 @@ export class DeviceClient {
    * Commits a blob of up to 16 MiB to the outbox, from which it is retried until every member has it.
    * Concurrent sends share a commit, and keep the order of their calls.
    */
-  send(data: BlobData, options?: SendOptions): Promise<SendReceipt> {
-    return this.#callWithOptions("send", { data: copyData(data) }, options, hasKey(options));
+  async send(data: BlobData, options?: SendOptions): Promise<SendReceipt> {
+    const [dataBytes, copy] = [measureBlob([data], "data"), copyOptions(options, SEND_OPTION_NAMES)];
+    return this.#callWithBlobs("send", () => ({ ...copy, data: copyData(data) }), dataBytes, [copy]);
   }
 
   /** It is not atomic, but no blob after a failed one is sent. So after an error, repeat it with the same keys. */
   async sendBatch(blobs: (SendOptions & { data: BlobData })[]): Promise<SendReceipt[]> {
-    const copies = blobs.map((blob) => ({ ...blob, data: copyData(blob.data) }));
-    return this.#call("sendBatch", { blobs: copies }, blobs.every(hasKey));
+    const names = ["data", ...SEND_OPTION_NAMES];
+    const copies = requireArray(blobs, "blobs").map((blob) => copyOptions(blob, names, "a blob"));
+    const dataBytes = copies.reduce((sum, { data }) => sum + measureBlob([data], "data") + REQUEST_OVERHEAD_BYTES, 0);
+    const copyBlobs = () => ({ blobs: copies.map((blob) => ({ ...blob, data: copyData(blob.data) })) });
+    return this.#callWithBlobs("sendBatch", copyBlobs, dataBytes, copies);
   }
 
   /** Commits all `items` or none, in blobs of up to 24,000 bytes. A recipient reads each with `unpackBlob`. */
   async sendPacked(items: BlobData[], options?: SendOptions): Promise<SendReceipt[]> {
-    return this.#callWithOptions("sendPacked", { items: items.map(copyData) }, options, hasKey(options));
+    const [dataBytes, copy] = [
+      measureBlob(requireArray(items, "items"), "items"),
+      copyOptions(options, SEND_OPTION_NAMES),
+    ];
+    return this.#callWithBlobs("sendPacked", () => ({ ...copy, items: items.map(copyData) }), dataBytes, [copy]);
   }
 
   /** Returns the items of a blob from `sendPacked`. */
-  unpackBlob(data: Uint8Array): Promise<Uint8Array[]> {
-    return this.#call("unpackBlob", { data: copyData(data) });
+  async unpackBlob(data: Uint8Array): Promise<Uint8Array[]> {
+    return this.#callWithBlobs("unpackBlob", () => ({ data: copyData(data) }), measureBlob([data], "data"), []);
   }
 
   getBlobState(blob: BlobId | number): Promise<BlobState | undefined> {
@@ -96,22 +106,22 @@ export class DeviceClient {
 
   /** Fails with `refused` once only refused copies remain. The client keeps retrying those. */
   waitUntilSent(blob: BlobId | number, options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("waitUntilSent", { blob }, options);
+    return this.#callAndWait("waitUntilSent", { blob }, options);
   }
 
   /** Waits until every member has acknowledged `blob`, however long one of them stays offline. */
   waitUntilDelivered(blob: BlobId | number, options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("waitUntilDelivered", { blob }, options);
+    return this.#callAndWait("waitUntilDelivered", { blob }, options);
   }
 
   /** Deletes the blobs `ids` on every member, or none if one is unknown. It works offline. */
-  deleteBlobs(ids: RecordId[]): Promise<void> {
-    return this.#call("deleteBlobs", { ids });
+  async deleteBlobs(ids: RecordId[]): Promise<void> {
+    return this.#call("deleteBlobs", { ids: requireArray(ids, "ids") });
   }
 
   /** Waits until the deletions of the earlier `deleteBlobs` calls are sent. */
   waitUntilDeleted(options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("waitUntilDeleted", {}, options);
+    return this.#callAndWait("waitUntilDeleted", {}, options);
   }
 
   /** Returns up to `limit` entries after `after`, fewer once they total about 4 MiB. Empty at the end. */
@@ -139,7 +149,7 @@ export class DeviceClient {
         }
       }
     } catch (error) {
-      if (this.#session.failure?.kind !== "closed") throw error;
+      if (!(error instanceof SorrelError && error.kind === "closed")) throw error;
     } finally {
       stopWatching();
     }
@@ -165,42 +175,47 @@ export class DeviceClient {
   }
 
   waitUntilAdded(options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("waitUntilAdded", {}, options);
+    return this.#callAndWait("waitUntilAdded", {}, options);
   }
 
   /** Adds the device that shows `linkCode`. With `isRestricted`, that device cannot add or remove members. */
   addDevice(linkCode: string, options?: WaitOptions & { isRestricted?: boolean }): Promise<DeviceId> {
-    return this.#callWithOptions("addDevice", { linkCode }, options);
+    return this.#callAndWait("addDevice", { linkCode }, options, ["isRestricted"]);
   }
 
   /** Without `isForced`, it fails and changes nothing if blobs could be lost with that device. */
   removeDevice(deviceId: DeviceId, options?: WaitOptions & { isForced?: boolean }): Promise<void> {
-    return this.#callWithOptions("removeDevice", { deviceId }, options, false);
+    return this.#callAndWait("removeDevice", { deviceId }, options, ["isForced"], true);
   }
 
   /** Without `isForced`, it fails and changes nothing while only this device has some blobs. */
   leaveGroup(options?: WaitOptions & { isForced?: boolean }): Promise<void> {
-    return this.#callWithOptions("leaveGroup", {}, options);
+    return this.#callAndWait("leaveGroup", {}, options, ["isForced"]);
   }
 
   /** Waits until `successor`, or without one any member, holds every blob that this device holds. */
   waitUntilSafeToWipe(options?: WaitOptions & { successor?: DeviceId }): Promise<void> {
-    return this.#callWithOptions("waitUntilSafeToWipe", {}, options);
+    return this.#callAndWait("waitUntilSafeToWipe", {}, options, ["successor"]);
   }
 
   /** Returns the roster changes that were rejected after their call had ended, each once. */
   takeRejectedChanges(): Promise<RejectedChange[]> {
-    return this.#call("takeRejectedChanges", {}, false);
+    return this.#call("takeRejectedChanges", {}, { isUnrepeatable: true });
   }
 
   /** Syncs until what was due at the call is done. An offline client connects for the duration of the call. */
-  syncOnce(timeLimitMs: number): Promise<SyncOutcome> {
-    return this.#call("syncOnce", { timeLimitMs });
+  async syncOnce(timeLimitMs: number): Promise<SyncOutcome> {
+    try {
+      return await this.#callAndWait("syncOnce", {}, { timeLimitMs });
+    } catch (error) {
+      if (!(error instanceof SorrelError && error.kind === "timedOut")) throw error;
+      return { type: "timedOut", connection: this.getProgress().connection };
+    }
   }
 
   /** Waits until the mailbox is drained, and the relay has answered everything that was due for upload. */
   flush(options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("flush", {}, options);
+    return this.#callAndWait("flush", {}, options);
   }
 
   /** The device stays connected while any of its tabs is online. */
@@ -229,32 +244,43 @@ export class DeviceClient {
   }
 
   waitUntilPushUpdated(options?: WaitOptions): Promise<void> {
-    return this.#callWithOptions("waitUntilPushUpdated", {}, options);
+    return this.#callAndWait("waitUntilPushUpdated", {}, options);
   }
 
-  /** Commits the sends made so far, and ends this client. Another tab of the device takes over. */
+  /** Finishes the writes made so far, cancels the calls that wait, and ends this client. Another tab takes over. */
   close(): Promise<void> {
     return this.#session.close();
   }
 
-  /** Spreading a string or a number would silently drop the key or the time limit that the caller meant. */
-  #callWithOptions<T>(method: string, parameters: object, options: unknown, isRepeatable = true): Promise<T> {
-    if (options !== undefined && (typeof options !== "object" || Array.isArray(options))) {
-      return Promise.reject(new SorrelError("invalidArgument", "options is invalid: expected an object"));
-    }
-    return this.#call(method, { ...options, ...parameters }, isRepeatable);
+  /** Runs a call that waits for the relay. `optionNames` are those that it has beside `timeLimitMs`. */
+  async #callAndWait<T>(
+    method: string,
+    parameters: object,
+    options: WaitOptions | undefined,
+    optionNames: string[] = [],
+    isUnrepeatable = false,
+  ): Promise<T> {
+    const copy = copyOptions(options, ["timeLimitMs", ...optionNames]);
+    const request = { type: "call", method, parameters: { ...copy, ...parameters }, isCancellable: true } as const;
+    return this.#session.sendRequest(() => request, { isUnrepeatable, timeLimitMs: copy.timeLimitMs }) as Promise<T>;
   }
 
-  #call<T>(method: string, parameters: object = {}, isRepeatable = true): Promise<T> {
-    return this.#session.sendRequest({ type: "call", method, parameters }, isRepeatable) as Promise<T>;
+  /** The call can be repeated if each of `sendOptions` has a key. */
+  #callWithBlobs<T>(
+    method: string,
+    copyParameters: () => object,
+    dataBytes: number,
+    sendOptions: SendOptions[],
+  ): Promise<T> {
+    const isUnrepeatable = sendOptions.some(({ key }) => typeof key !== "string");
+    const buildRequest = () => ({ type: "call", method, parameters: copyParameters(), isCancellable: false }) as const;
+    return this.#session.sendRequest(buildRequest, { isUnrepeatable, dataBytes }) as Promise<T>;
   }
-}
 
-function hasKey(options?: SendOptions): boolean {
-  return typeof options?.key === "string";
-}
-
-/** The caller may reuse its buffer while the request waits, and a message would carry a view's whole buffer. */
-function copyData(data: BlobData): BlobData {
-  return data instanceof Uint8Array ? new Uint8Array(data) : data;
+  #call<T>(method: string, parameters: object = {}, options?: RequestOptions): Promise<T> {
+    return this.#session.sendRequest(
+      () => ({ type: "call", method, parameters, isCancellable: false }),
+      options,
+    ) as Promise<T>;
+  }
 }

@@ -49,13 +49,15 @@ export interface DeviceStorage {
   directory: DeviceDirectory;
   /** Follows the first commit of a new device, and every opening. */
   confirmDevice(): Promise<void>;
+  /** Resolves once a power loss cannot delete the files with what was flushed. */
+  waitUntilDurable(): Promise<void>;
   close(): Promise<void>;
 }
 
 export interface Platform {
   /** Names the device in errors. */
   location: string;
-  loadModule(): Promise<BufferSource | Response>;
+  loadModule(): Promise<BufferSource>;
   openStorage(mode: StartMode, storageKey: Uint8Array | undefined): Promise<DeviceStorage>;
   /** Resolves after the event loop has run the tasks that are queued now. */
   waitForNextTask(): Promise<void>;
@@ -74,7 +76,8 @@ export function installHost(platform: Platform, storage: DeviceStorage): void {
     openFile: (name: string, shouldCreate: boolean, mustBeNew: boolean) =>
       files.get(name) ?? directory.openFile(name, shouldCreate, mustBeNew),
     readFileSize: (name: string) => files.get(name)?.getSize() ?? directory.readStatus(name).sizeBytes,
-    waitForNextTask: platform.waitForNextTask,
+    // It precedes each commit, so at most one is not durable.
+    waitForNextTask: () => storage.waitUntilDurable().then(platform.waitForNextTask),
   };
   Object.assign(globalThis, { sorrelHost });
 }

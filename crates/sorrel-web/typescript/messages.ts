@@ -16,7 +16,8 @@ export type Request =
   /** A client's first request to each worker. */
   | { type: "start"; mode: StartMode; options: StartOptions; hasCreditSource: boolean }
   | { type: "preferences"; preferences: Preferences }
-  | { type: "call"; method: string; parameters: object };
+  /** A call that waits for the relay is cancellable. The end of its client cancels it too. */
+  | { type: "call"; method: string; parameters: object; isCancellable: boolean };
 
 export interface StartResult {
   linkCode?: string;
@@ -24,7 +25,9 @@ export interface StartResult {
 }
 
 export type ClientMessage =
-  (Request & { id: number }) | { type: "tokens"; id: number; response?: Uint8Array; error?: string };
+  | (Request & { id: number })
+  | { type: "cancel"; callId: number }
+  | { type: "tokens"; id: number; response?: Uint8Array; error?: string };
 
 export type WorkerMessage =
   | { type: "result"; id: number; value?: unknown; error?: ErrorDetails }
@@ -46,6 +49,8 @@ export interface TransportListener {
   handleAttached(): void;
   /** That worker has ended, and another will follow. */
   handleDetached(): void;
+  /** No worker can serve this client for now. */
+  handleUnavailable(error: ErrorDetails): void;
   handleMessage(message: WorkerMessage): void;
 }
 

@@ -14,6 +14,8 @@ export interface Peer {
 
 interface PeerState extends Preferences {
   hasCreditSource: boolean;
+  /** By request ID: the function that cancels a running call. */
+  cancellations: Map<number, () => void>;
 }
 
 interface OpenDevice {
@@ -27,11 +29,16 @@ export class DeviceServer {
   readonly #platform: Platform;
   /** The clients whose start has succeeded. */
   readonly #peers = new Map<Peer, PeerState>();
-  readonly #tokenRequests = new Map<number, { resolve(value: unknown): void; reject(text: string): void }>();
+  readonly #tokenRequests = new Map<
+    number,
+    { peer: Peer; resolve(value: unknown): void; reject(text: string): void }
+  >();
   #nextTokenRequestId = 0;
   #open: OpenDevice | undefined;
   /** Starts and the stop run one at a time. */
   #transitions: Promise<unknown> = Promise.resolve();
+  /** Messages leave in their order, each once the commits before it are durable. */
+  #output: Promise<void> = Promise.resolve();
   #subscription: Promise<void> | undefined;
   #isStopping = false;
   #failure: WorkerMessage | undefined;
@@ -46,6 +53,7 @@ export class DeviceServer {
       this.#tokenRequests.delete(message.id);
       return message.error === undefined ? request?.resolve(message.response) : request?.reject(message.error);
     }
+    if (message.type === "cancel") return this.#peers.get(peer)?.cancellations.get(message.callId)?.();
     if (this.#failure) return peer.postMessage(this.#failure);
     // The next leader gets the request again.
     if (this.#isStopping) return;
@@ -53,14 +61,23 @@ export class DeviceServer {
       const value = await this.#runRequest(peer, message);
       // A caller finds the progress of its commit.
       this.#publishProgress();
-      peer.postMessage({ type: "result", id: message.id, value });
+      this.#postMessage(peer, { type: "result", id: message.id, value });
     } catch (error) {
-      if (!this.#isStopping) peer.postMessage({ type: "result", id: message.id, error: describeError(error) });
+      if (!this.#isStopping) this.#postMessage(peer, { type: "result", id: message.id, error: describeError(error) });
     }
   }
 
   removePeer(peer: Peer): void {
-    if (this.#peers.delete(peer)) this.#applyPreferences().catch(() => {});
+    // A start that is under way adds its peer later.
+    void this.#transitions.then(() => {
+      for (const cancel of this.#peers.get(peer)?.cancellations.values() ?? []) cancel();
+      for (const [id, request] of this.#tokenRequests) {
+        if (request.peer !== peer) continue;
+        this.#tokenRequests.delete(id);
+        request.reject("the tab with the credit source has closed");
+      }
+      if (this.#peers.delete(peer)) this.#applyPreferences().catch(() => {});
+    });
   }
 
   /** Ends every client, after a panic or the loss of the storage. */
@@ -70,7 +87,7 @@ export class DeviceServer {
     for (const peer of this.#peers.keys()) peer.postMessage(this.#failure);
     // The worker's end releases the files. A panicked module cannot close them, and in Chromium closing a
     // deleted file blocks for good.
-    [this.#open, this.#transitions] = [undefined, Promise.resolve()];
+    [this.#open, this.#transitions, this.#output] = [undefined, Promise.resolve(), Promise.resolve()];
   }
 
   /** Commits the calls so far and releases the files. */
@@ -78,10 +95,17 @@ export class DeviceServer {
     this.#isStopping = true;
     await this.#transitions;
     await this.#open?.device.close();
+    await this.#open?.storage.waitUntilDurable();
+    await this.#output;
     await this.#open?.storage.close();
   }
 
-  #runRequest(peer: Peer, request: Request): Promise<unknown> {
+  #postMessage(peer: Peer, message: WorkerMessage): void {
+    const durability = this.#open?.storage.waitUntilDurable();
+    this.#output = this.#output.then(() => durability).then(() => peer.postMessage(message));
+  }
+
+  #runRequest(peer: Peer, request: Request & { id: number }): Promise<unknown> {
     if (request.type === "start") {
       const result = this.#transitions.then(() => this.#startPeer(peer, request));
       this.#transitions = result.catch(() => {});
@@ -89,7 +113,15 @@ export class DeviceServer {
     }
     const state = this.#peers.get(peer);
     if (!state || !this.#open) throw new SorrelError("closed", "the client is closed");
-    if (request.type === "call") return this.#open.device.call(request.method, request.parameters);
+    if (request.type === "call") {
+      if (!request.isCancellable) return this.#open.device.call(request.method, request.parameters);
+      const cancellation = new Promise<void>((resolve) => state.cancellations.set(request.id, resolve));
+      return this.#open.device.call(request.method, request.parameters, cancellation).finally(() => {
+        // The module frees its callbacks only once the promise has resolved.
+        state.cancellations.get(request.id)?.();
+        state.cancellations.delete(request.id);
+      });
+    }
     Object.assign(state, request.preferences);
     return this.#applyPreferences();
   }
@@ -104,11 +136,14 @@ export class DeviceServer {
       throw new SorrelError("wrongStorageKey", "the storage key differs from that of the leading tab");
     }
     const { hasCreditSource } = request;
-    this.#peers.set(peer, { isOnline: false, isForeground: false, isSubscribed: false, hasCreditSource });
+    const preferences = { isOnline: false, isForeground: false, isSubscribed: false };
+    this.#peers.set(peer, { ...preferences, hasCreditSource, cancellations: new Map() });
+    // The calls so far may have found no source.
+    if (hasCreditSource) this.#open.device.call("refillCredits", {}).catch(() => {});
     return { linkCode: this.#open.device.getLinkCode(), progress: this.#open.device.getProgress() };
   }
 
-  async #openDevice({ mode, options, hasCreditSource }: StartRequest): Promise<OpenDevice> {
+  async #openDevice({ mode, options }: StartRequest): Promise<OpenDevice> {
     const platform = this.#platform;
     await initializeModule({ module_or_path: await platform.loadModule() });
     const storage = await platform.openStorage(mode, options.storageKey).catch((error) => {
@@ -117,7 +152,8 @@ export class DeviceServer {
     let device: Device | undefined;
     try {
       installHost(platform, storage);
-      const fetchTokens = hasCreditSource ? (request: Uint8Array) => this.#fetchTokens(request) : undefined;
+      // A later tab may have a source, even if this one has none.
+      const fetchTokens = (request: Uint8Array) => this.#fetchTokens(request);
       const parameters = { ...options, storageKey: storage.storageKey };
       device = await Device.start(mode, platform.location, parameters, fetchTokens);
       await storage.confirmDevice();
@@ -154,7 +190,7 @@ export class DeviceServer {
     for (let events = await receiveEvents(stream); events; events = await receiveEvents(stream)) {
       this.#publishProgress();
       for (const [peer, state] of this.#peers) {
-        if (state.isSubscribed) peer.postMessage({ type: "events", events });
+        if (state.isSubscribed) this.#postMessage(peer, { type: "events", events });
       }
     }
   }
@@ -166,15 +202,15 @@ export class DeviceServer {
   #publishProgress(): void {
     if (!this.#open?.device.takeProgressChange()) return;
     const progress = this.#open.device.getProgress();
-    for (const peer of this.#peers.keys()) peer.postMessage({ type: "progress", progress });
+    for (const peer of this.#peers.keys()) this.#postMessage(peer, { type: "progress", progress });
   }
 
   #fetchTokens(request: Uint8Array): Promise<unknown> {
     return new Promise((resolve, reject) => {
       const [peer] = [...this.#peers].find(([, state]) => state.hasCreditSource) ?? [];
-      if (!peer) return reject("no open tab has a credit source");
+      if (!peer) return reject("no open client has a credit source");
       const id = this.#nextTokenRequestId++;
-      this.#tokenRequests.set(id, { resolve, reject });
+      this.#tokenRequests.set(id, { peer, resolve, reject });
       peer.postMessage({ type: "fetchTokens", id, request });
     });
   }

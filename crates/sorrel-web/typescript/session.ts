@@ -1,5 +1,6 @@
-/** A client's requests, which outlive the worker that they were sent to. */
+/** A client's state, which outlives the worker that serves it. */
 
+import { copyData, copyOptions } from "./arguments.js";
 import { describeError, restoreError, SorrelError } from "./error.js";
 import type {
   Preferences,
@@ -11,16 +12,23 @@ import type {
   TransportListener,
   WorkerMessage,
 } from "./messages.js";
-import type { ClientEvent, ClientOptions, Progress } from "./types.js";
+import { PendingRequests, type RequestOptions } from "./requests.js";
+import type { ClientEvent, ClientOptions, CreateOptions, ErrorDetails, Progress } from "./types.js";
 
-interface PendingRequest {
-  request: Request;
-  /** A second execution changes nothing. */
-  isRepeatable: boolean;
-  isPosted: boolean;
-  resolve(value: unknown): void;
-  reject(error: unknown): void;
-}
+/** `open` ignores those of a creation, so an app can pass the same object to both. */
+const OPTION_NAMES: (keyof CreateOptions)[] = [
+  "storageKey",
+  "isOnline",
+  "maxDatabaseBytes",
+  "channelLifetimeMs",
+  "creditSource",
+  "relayUrl",
+  "name",
+  "releaseAfterMs",
+];
+
+/** Time until a takeover that the storage has failed is repeated. */
+const RESTART_DELAY_MS = 1000;
 
 export class Session implements TransportListener {
   readonly eventListeners = new Set<(event: ClientEvent) => void>();
@@ -33,44 +41,47 @@ export class Session implements TransportListener {
   readonly #transport: Transport;
   readonly #options: ClientOptions;
   readonly #preferences: Preferences;
-  /** In the order of their IDs. */
-  readonly #pendingRequests = new Map<number, PendingRequest>();
+  readonly #requests = new PendingRequests();
   #mode: StartMode;
-  #nextId = 1;
-  #isReady = false;
+  #restartTimer: ReturnType<typeof setTimeout> | undefined;
   #resolveStart!: (result: StartResult) => void;
   #rejectStart!: (error: unknown) => void;
+  /** Set once it takes no further request. */
   #closing: Promise<void> | undefined;
+  #ending: Promise<void> | undefined;
 
   constructor(createTransport: TransportFactory, mode: StartMode, options: ClientOptions) {
     this.#mode = mode;
-    this.#options = options;
-    this.#preferences = { isOnline: options.isOnline ?? true, isForeground: false, isSubscribed: false };
+    this.#options = copyOptions(options, OPTION_NAMES);
+    this.#options.storageKey = copyData(this.#options.storageKey);
+    this.#preferences = { isOnline: this.#options.isOnline ?? true, isForeground: false, isSubscribed: false };
     this.started = new Promise((resolve, reject) => {
       [this.#resolveStart, this.#rejectStart] = [resolve, reject];
     });
     this.#transport = createTransport(this);
   }
 
-  sendRequest(request: Request, isRepeatable = true): Promise<unknown> {
-    return new Promise((resolve, reject) => {
-      if (this.failure) throw this.failure;
-      const [id, pending] = [this.#nextId++, { request, isRepeatable, isPosted: false, resolve, reject }];
-      this.#pendingRequests.set(id, pending);
-      if (this.#isReady) this.#postRequest(id, pending);
-    });
+  /** Calls `buildRequest`, which copies the caller's blobs, only if they fit. */
+  async sendRequest(buildRequest: () => Request, options: RequestOptions = {}): Promise<unknown> {
+    if (this.#closing) throw this.failure ?? describeClosing();
+    this.#requests.requireRoom(options.dataBytes ?? 0);
+    return this.#requests.addRequest(buildRequest(), options);
   }
 
   async updatePreferences(changes: Partial<Preferences>): Promise<void> {
+    if (this.#closing) throw this.failure ?? describeClosing();
     Object.assign(this.#preferences, changes);
-    await this.sendRequest({ type: "preferences", preferences: this.#preferences });
+    await this.#postPreferences();
   }
 
   close(): Promise<void> {
-    // The answer follows the commit of every earlier send.
-    this.#closing ??= this.updatePreferences({})
-      .catch(() => {})
-      .then(() => this.#end(new SorrelError("closed", "the client is closed")));
+    this.#closing ??= (async () => {
+      this.#requests.cancelWaits();
+      // Its answer shows that the worker has stopped those calls.
+      this.#postPreferences().catch(() => {});
+      await this.#requests.waitForLocalResults();
+      await this.#end(describeClosing());
+    })();
     return this.#closing;
   }
 
@@ -86,31 +97,23 @@ export class Session implements TransportListener {
   }
 
   handleDetached(): void {
-    this.#isReady = false;
-    for (const [id, pending] of this.#pendingRequests) {
-      if (pending.isPosted && !pending.isRepeatable) {
-        this.#pendingRequests.delete(id);
-        const message = "the leading tab has closed, and this call may have been committed";
-        pending.reject(new SorrelError("interrupted", message));
-      }
-    }
+    clearTimeout(this.#restartTimer);
+    this.#requests.detachWorker();
+  }
+
+  handleUnavailable(error: ErrorDetails): void {
+    const storageError = { ...error, isRetryable: true };
+    this.#requests.failRequests(restoreError(storageError));
+    if (this.progress) this.#publishProgress({ ...this.progress, connection: { type: "offline" }, storageError });
   }
 
   handleMessage(message: WorkerMessage): void {
     switch (message.type) {
-      case "result": {
-        const pending = this.#pendingRequests.get(message.id);
-        this.#pendingRequests.delete(message.id);
-        if (message.id !== 0) {
-          if (message.error) pending?.reject(restoreError(message.error));
-          else pending?.resolve(message.value);
-        } else if (message.error) {
-          void this.#end(restoreError(message.error));
-        } else {
-          this.#handleStarted(message.value as StartResult);
-        }
+      case "result":
+        if (message.id !== 0) this.#requests.handleResult(message);
+        else if (message.error) this.#handleFailedStart(message.error);
+        else this.#handleStarted(message.value as StartResult);
         break;
-      }
       case "progress":
         this.#publishProgress(message.progress);
         break;
@@ -126,25 +129,30 @@ export class Session implements TransportListener {
   }
 
   #handleStarted(result: StartResult): void {
+    if (this.failure) return;
     const isFirstWorker = this.progress === undefined;
-    [this.#mode, this.#isReady] = ["open", true];
-    for (const [id, pending] of this.#pendingRequests) this.#postRequest(id, pending);
+    this.#mode = "open";
+    this.#requests.attachWorker((message) => this.#transport.postMessage(message));
     this.#publishProgress(result.progress);
-    this.updatePreferences({}).then(
+    this.#postPreferences().then(
       () => isFirstWorker || notifyListeners(this.eventListeners, { type: "resubscribed" }),
       () => {},
     );
     this.#resolveStart(result);
   }
 
-  #postRequest(id: number, pending: PendingRequest): void {
-    try {
-      this.#transport.postMessage({ ...pending.request, id });
-      pending.isPosted = true;
-    } catch (error) {
-      this.#pendingRequests.delete(id);
-      pending.reject(new SorrelError("invalidArgument", `an argument is not plain data: ${error}`));
+  #handleFailedStart(error: ErrorDetails): void {
+    const isTemporary = error.isRetryable || error.kind === "storageFailed";
+    if (this.progress && isTemporary && !this.failure) {
+      this.handleUnavailable(error);
+      this.#restartTimer = setTimeout(() => this.handleAttached(), RESTART_DELAY_MS);
+    } else {
+      void this.#end(restoreError(error));
     }
+  }
+
+  #postPreferences(): Promise<unknown> {
+    return this.#requests.addRequest({ type: "preferences", preferences: this.#preferences });
   }
 
   #publishProgress(progress: Progress): void {
@@ -161,20 +169,28 @@ export class Session implements TransportListener {
     }
   }
 
-  async #end(failure: SorrelError): Promise<void> {
-    if (this.failure) return;
-    [this.failure, this.#isReady] = [failure, false];
+  #end(failure: SorrelError): Promise<void> {
+    this.#ending ??= this.#releaseDevice(failure);
+    this.#closing ??= this.#ending;
+    return this.#ending;
+  }
+
+  async #releaseDevice(failure: SorrelError): Promise<void> {
+    this.failure = failure;
+    clearTimeout(this.#restartTimer);
     // The files are released before any caller can react by opening them.
-    this.#closing = this.#transport.close();
-    await this.#closing;
+    await this.#transport.close();
     this.#rejectStart(failure);
-    for (const pending of this.#pendingRequests.values()) pending.reject(failure);
-    this.#pendingRequests.clear();
+    this.#requests.failRequests(failure);
     if (this.progress) {
       const storageError = failure.kind === "closed" ? undefined : describeError(failure);
       this.#publishProgress({ ...this.progress, connection: { type: "offline" }, storageError });
     }
   }
+}
+
+function describeClosing(): SorrelError {
+  return new SorrelError("closed", "the client is closed");
 }
 
 /** A listener's exception is reported as uncaught, and keeps nothing from the other listeners. */

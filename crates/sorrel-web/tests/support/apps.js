@@ -30,9 +30,14 @@ export const PACKAGE_DIRECTORY = join(APP_DIRECTORY, "node_modules/sorrel");
 
 /** @typedef {(context: import("node:test").TestContext, directory: string) => Promise<App>} AppStarter */
 
-/** @type {AppStarter} */
-export async function startNodeApp(context, directory) {
-  const child = fork(join(APP_DIRECTORY, "main.mjs"), { serialization: "advanced", execArgv: [] });
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {string} directory
+ * @param {import("node:child_process").ForkOptions} options
+ * @returns {Promise<App>}
+ */
+export async function startNodeApp(context, directory, options = {}) {
+  const child = fork(join(APP_DIRECTORY, "main.mjs"), { serialization: "advanced", execArgv: [], ...options });
   const exit = once(child, "exit");
   /** @type {Map<number, (reply: { value?: any, error?: string }) => void>} */
   const replies = new Map();
@@ -59,12 +64,18 @@ export async function startNodeApp(context, directory) {
 const PAGES = new Map([
   ["/test.html", '<!doctype html><script type="module" src="test.js"></script>'],
   ["/test.js", 'import { Client } from "./dist/browser/index.js"; globalThis.app = { Client, options: {} };'],
+  ["/worker.js", 'import { Client } from "./dist/browser/index.js"; await Client.open("notes"); postMessage(0);'],
 ]);
 
+/** Serves the package and the tests' page from a new origin. */
+export async function startSite() {
+  const site = await serveFiles(PACKAGE_DIRECTORY, PAGES, 0);
+  site.server.unref();
+  return site;
+}
+
 // Storage belongs to an origin, so every start of a browser uses the same port.
-const site = await serveFiles(PACKAGE_DIRECTORY, PAGES, 0);
-site.server.unref();
-export const ORIGIN = site.origin;
+export const ORIGIN = (await startSite()).origin;
 
 /**
  * Starts Chromium with a profile in `directory`. It can resolve only loopback and `relay.test`.
@@ -95,9 +106,9 @@ export async function startBrowser(context, directory, options = []) {
     process.kill(-Number(readlinkSync(join(profile, "SingletonLock")).split("-").at(-1)), "SIGKILL");
     await closing;
   };
-  const openTab = async () => {
+  const openTab = async (origin = ORIGIN) => {
     const page = await browser.newPage();
-    await page.goto(`${ORIGIN}/test.html`);
+    await page.goto(`${origin}/test.html`);
     const state = await page.evaluateHandle("app");
     /** @type {App["run"]} */
     const run = (operation, argument) => state.evaluate(/** @type {any} */ (operation), argument);

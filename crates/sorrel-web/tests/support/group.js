@@ -2,7 +2,7 @@
 
 import { join } from "node:path";
 
-import { NativeDevice, startTestRelay } from "./relay.js";
+import { createDirectory, NativeDevice, startTestRelay } from "./relay.js";
 
 /** @typedef {import("./apps.js").App} App */
 
@@ -17,6 +17,25 @@ export async function createGroup(context, { relayOptions = [], deviceOptions = 
   const phoneId = await phone.runCommand("create", "--relay", relay.manifest.url, ...deviceOptions);
   phone.start();
   return { ...relay, phone, phoneId };
+}
+
+/** Nothing listens on its port. */
+export const UNREACHABLE_URL = `sorrel1://127.0.0.1:1/${"AgIC".repeat(10)}AgI/${"AgIC".repeat(10)}AgI/${"AwMD".repeat(5)}Aw`;
+
+/**
+ * Returns an app that has created a device, which never reaches a relay.
+ * @param {import("node:test").TestContext} context
+ * @param {import("./apps.js").AppStarter} startApp
+ */
+export async function createDevice(context, startApp) {
+  const app = await startApp(context, createDirectory());
+  await app.run(
+    async (app, { location, relayUrl }) => {
+      app.client = await app.Client.create(location, { ...app.options, relayUrl, name: "Web", isOnline: false });
+    },
+    { location: app.location, relayUrl: UNREACHABLE_URL },
+  );
+  return app;
 }
 
 /**

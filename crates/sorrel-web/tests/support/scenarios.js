@@ -6,11 +6,14 @@ import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { defineCallScenarios } from "./call_scenarios.js";
 import { createGroup, generateTexts, joinGroup, openDevice, readTexts, sendTexts } from "./group.js";
 import { createDirectory, NativeDevice, runCommand, startTestRelay, TEST_OPTIONS, waitUntil } from "./relay.js";
 
 /** @param {import("./apps.js").AppStarter} startApp */
 export function defineScenarios(startApp) {
+  defineCallScenarios(startApp);
+
   test("exchanges blobs with a native device through a node kill", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const app = await startApp(context, directory);
@@ -91,30 +94,6 @@ export function defineScenarios(startApp) {
     await phone.runCommand("delete", "--timeout", "10m", phone.listEvents("queued")[0].id);
     await readTexts(app, 4);
     assert.deepEqual(await readTexts(app, 4), ["deletion", "deletion", "erased", "deletion"]);
-  });
-
-  test("refuses arguments whose key or time limit it would drop", TEST_OPTIONS, async (context) => {
-    const { directory, manifest, phone } = await createGroup(context);
-    const app = await startApp(context, directory);
-    await joinGroup(app, phone, manifest.web_url);
-    const results = await app.run((/** @type {any} */ { client }) =>
-      Promise.all(
-        [
-          client.send("a", "note-1"),
-          client.sendPacked(["a"], ["note-1"]),
-          client.flush(5),
-          client.send("a", { key: "\ud83d" }),
-          client.send("a", { key: "\ufffd \ud83d\ude00" }),
-          client.send("a", null),
-        ].map((call) =>
-          call.then(
-            (/** @type {any} */ receipt) => receipt?.seq,
-            (/** @type {any} */ error) => error.kind,
-          ),
-        ),
-      ),
-    );
-    assert.deepEqual(results, [...Array(4).fill("invalidArgument"), 1, 2]);
   });
 
   test("fetches evicted blobs from a peer", TEST_OPTIONS, async (context) => {

@@ -7,12 +7,19 @@
  * locks than the page that starts them.
  */
 
+const LOCK_RENEWAL_INTERVAL_MS = 2000;
+
 /** On the channel that all tabs share. Requests use a channel for each pair of a leader and a client. */
 export type ElectionMessage =
   { type: "elected" } | { type: "hello"; clientId: string } | { type: "attached"; clientId: string; leaderId: string };
 
 export function getLeaderLockName(storageName: string): string {
   return `sorrel/leader/${storageName}`;
+}
+
+/** Every client shares it for life. So an erasure waits for the open clients, and later ones wait for it. */
+export function getUsageLockName(storageName: string): string {
+  return `sorrel/usage/${storageName}`;
 }
 
 export function openElectionChannel(storageName: string): BroadcastChannel {
@@ -24,10 +31,25 @@ export function openRequestChannel(leaderId: string, clientId: string): Broadcas
 }
 
 /** Resolves once the lock is held, which it stays until the worker ends. */
-export function acquireLock(lockName: string): Promise<unknown> {
+export function acquireLock(lockName: string, options: LockOptions = {}): Promise<unknown> {
   return new Promise((resolve, reject) => {
-    navigator.locks.request(lockName, () => new Promise(() => resolve(undefined))).catch(reject);
+    navigator.locks.request(lockName, options, () => new Promise(() => resolve(undefined))).catch(reject);
   });
+}
+
+/**
+ * A client inside an app's worker learns nothing of its page's entry into the back/forward cache. Chromium evicts
+ * such a page for a new request of its lock, and not for one that already waits. So the request is renewed.
+ */
+export async function acquireLeaderLock(storageName: string): Promise<unknown> {
+  for (;;) {
+    const signal = AbortSignal.timeout(LOCK_RENEWAL_INTERVAL_MS);
+    try {
+      return await acquireLock(getLeaderLockName(storageName), { signal });
+    } catch (error) {
+      if (!signal.aborted) throw error;
+    }
+  }
 }
 
 export function announceLife(id: string): Promise<unknown> {

@@ -1,15 +1,17 @@
 import type { ClientMessage, TransportListener } from "../messages.js";
 import { announceLife, type ElectionMessage, openElectionChannel, openRequestChannel, waitForEnd } from "./election.js";
 
+type FollowerListener = Omit<TransportListener, "handleUnavailable">;
+
 /** Connects one client to whichever worker leads, which may be the one that runs this. */
 export class Follower {
   readonly #clientId = crypto.randomUUID();
-  readonly #listener: TransportListener;
+  readonly #listener: FollowerListener;
   readonly #election: BroadcastChannel;
   #requests: BroadcastChannel | undefined;
   #attachmentCount = 0;
 
-  constructor(storageName: string, listener: TransportListener) {
+  constructor(storageName: string, listener: FollowerListener) {
     this.#listener = listener;
     this.#election = openElectionChannel(storageName);
     // A leader takes a client that lacks this lock for ended.

@@ -5,7 +5,7 @@ import { SorrelError } from "../error.js";
 import type { StartMode } from "../messages.js";
 import { Session } from "../session.js";
 import type { ClientOptions, CreateOptions } from "../types.js";
-import { getLeaderLockName } from "./election.js";
+import { getLeaderLockName, getUsageLockName } from "./election.js";
 import { eraseStorage } from "./storage.js";
 import { startTransport } from "./transport.js";
 
@@ -29,10 +29,13 @@ export class Client extends DeviceClient {
     return startClient(storageName, "open", options);
   }
 
-  /** Deletes the device for good, as soon as no tab has it open. Its group must still remove it. */
+  /** Deletes the device for good, as soon as no tab has it open. A later `open` waits for that. Its group must still remove it. */
   static async erase(storageName: string): Promise<void> {
     checkEnvironment(storageName);
-    await navigator.locks.request(getLeaderLockName(storageName), () => eraseStorage(storageName));
+    // A tab of release 0.4.0 holds only the second lock.
+    await navigator.locks.request(getUsageLockName(storageName), () =>
+      navigator.locks.request(getLeaderLockName(storageName), () => eraseStorage(storageName)),
+    );
   }
 }
 

@@ -28,16 +28,29 @@ export async function deleteKeyStore(storageName: string): Promise<void> {
 }
 
 export function readRecord(keyStore: IDBDatabase): Promise<DeviceRecord | undefined> {
-  return waitForRequest(keyStore.transaction(STORE_NAME).objectStore(STORE_NAME).get(RECORD_KEY));
+  return readValue(keyStore, RECORD_KEY);
 }
 
-/** Resolves once the record survives a power loss. */
 export function writeRecord(keyStore: IDBDatabase, record: DeviceRecord): Promise<void> {
+  return updateStore(keyStore, (store) => store.put(record, RECORD_KEY));
+}
+
+export function readValue<T>(keyStore: IDBDatabase, key: string): Promise<T | undefined> {
+  return waitForRequest(keyStore.transaction(STORE_NAME).objectStore(STORE_NAME).get(key));
+}
+
+/** Makes all changes of `update` or none, and resolves once they survive a power loss. */
+export async function updateStore(keyStore: IDBDatabase, update: (store: IDBObjectStore) => unknown): Promise<void> {
   const transaction = keyStore.transaction(STORE_NAME, "readwrite", { durability: "strict" });
-  transaction.objectStore(STORE_NAME).put(record, RECORD_KEY);
-  return new Promise((resolve, reject) => {
-    transaction.oncomplete = () => resolve();
-    transaction.onabort = () => reject(transaction.error);
+  try {
+    update(transaction.objectStore(STORE_NAME));
+  } catch (error) {
+    transaction.abort();
+    throw error;
+  }
+  await new Promise((resolve, reject) => {
+    transaction.oncomplete = resolve;
+    transaction.onabort = () => reject(transaction.error ?? new Error("the transaction of IndexedDB was aborted"));
   });
 }
 

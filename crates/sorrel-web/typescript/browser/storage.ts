@@ -12,6 +12,7 @@ import {
   unwrapKey,
   writeRecord,
 } from "./key_store.js";
+import { Mirror } from "./mirror.js";
 
 /** A browser releases an ended worker's files some time after its locks. */
 const FILE_RELEASE_TIMEOUT_MS = 60_000;
@@ -47,7 +48,10 @@ export async function openStorage(
 ): Promise<DeviceStorage> {
   const keyStore = await openKeyStore(storageName);
   const files = new Map<string, DeviceFile>();
+  let mirror: Mirror | undefined;
   const close = async () => {
+    await mirror?.waitUntilDurable();
+    mirror?.close();
     for (const file of files.values()) file.close();
     files.clear();
     keyStore.close();
@@ -55,7 +59,9 @@ export async function openStorage(
   try {
     const root = await navigator.storage.getDirectory();
     const directory = await root.getDirectoryHandle(getDirectoryName(storageName), { create: true });
-    for (const name of FILE_NAMES) files.set(name, await openFile(directory, name));
+    mirror = await Mirror.open(keyStore, await isFileMissing(directory));
+    for (const name of FILE_NAMES) files.set(name, mirror.watchFile(name, await openFile(directory, name)));
+    await mirror.restoreFiles();
     const hasData = [...files.values()].some((file) => file.getSize() > 0);
     let record = await readRecord(keyStore);
     if (hasData ? !record && !suppliedKey : mode === "open" && record?.isCommitted) {
@@ -71,11 +77,14 @@ export async function openStorage(
       await writeRecord(keyStore, record);
     }
     const storageKey = suppliedKey ?? (await readGeneratedKey(record, mode, storageName));
+    await mirror.start(!hasData);
     keyStore.onclose = keyStore.onversionchange = () => reportLoss(describeLoss(storageName, "storage"));
+    const waitUntilDurable = mirror.waitUntilDurable.bind(mirror);
     const confirmDevice = async () => {
+      await waitUntilDurable();
       if (!record?.isCommitted) await writeRecord(keyStore, { ...record, isCommitted: true });
     };
-    return { files, storageKey, directory: DIRECTORY, confirmDevice, close };
+    return { files, storageKey, directory: DIRECTORY, confirmDevice, waitUntilDurable, close };
   } catch (error) {
     await close();
     throw error;
@@ -103,6 +112,19 @@ function readGeneratedKey(record: DeviceRecord | undefined, mode: StartMode, sto
   throw mode === "open"
     ? new SorrelError("wrongStorageKey", "the device was created with a storage key, and none was given")
     : new SorrelError("deviceExists", `name=${storageName} already holds a device`);
+}
+
+/** An empty database counts as missing. */
+async function isFileMissing(directory: FileSystemDirectoryHandle): Promise<boolean> {
+  try {
+    const [database] = await Promise.all(
+      FILE_NAMES.map(async (name) => (await directory.getFileHandle(name)).getFile()),
+    );
+    return database?.size === 0;
+  } catch (error) {
+    if (error instanceof DOMException && error.name === "NotFoundError") return true;
+    throw error;
+  }
 }
 
 async function openFile(directory: FileSystemDirectoryHandle, name: string): Promise<DeviceFile> {

@@ -1,5 +1,6 @@
 import { describeError } from "../error.js";
 import type { ClientMessage, Transport, TransportListener, WorkerMessage } from "../messages.js";
+import type { ErrorDetails } from "../types.js";
 
 export type PageMessage = "stop" | { storageName: string } | { message: ClientMessage; attachmentCount: number };
 export type OwnWorkerMessage = "attached" | "detached" | "stopped" | WorkerMessage;
@@ -9,36 +10,54 @@ interface OwnWorker extends Transport {
   terminate(): void;
 }
 
+/** Time until a worker that could not be loaded is started again. */
+const RESTART_DELAY_MS = 1000;
+
 /**
- * Starts a client's own worker, through which it reaches the leader. A page in the back/forward cache has
- * none, because a frozen worker would keep the leader lock, and stall every other tab.
+ * Starts a client's own worker, through which it reaches the leader. A page that is frozen or in the back/forward
+ * cache has none, because a frozen worker would keep the leader lock, and stall every other tab.
  */
 export function startTransport(storageName: string, listener: TransportListener): Transport {
   let worker: OwnWorker | undefined = startWorker(storageName, listener);
+  let restartTimer: ReturnType<typeof setTimeout> | undefined;
   let isClosing = false;
-  const handlePageHide = ({ persisted }: PageTransitionEvent) => {
-    if (!persisted) return;
+  const stopWorker = () => {
+    clearTimeout(restartTimer);
     worker?.terminate();
     worker = undefined;
     listener.handleDetached();
   };
-  const handlePageShow = () => {
-    if (!isClosing) worker ??= startWorker(storageName, listener);
+  // The site may be unreachable when the page returns.
+  const handleFailedStart = (error: ErrorDetails) => {
+    stopWorker();
+    listener.handleUnavailable(error);
+    restartTimer = setTimeout(restartWorker, RESTART_DELAY_MS);
   };
-  addEventListener("pagehide", handlePageHide);
-  addEventListener("pageshow", handlePageShow);
+  const restartWorker = () => {
+    if (!isClosing) worker ??= startWorker(storageName, listener, handleFailedStart);
+  };
+  const listeners = new AbortController();
+  // The events of the document do not bubble.
+  const options = { capture: true, signal: listeners.signal };
+  addEventListener("pagehide", ({ persisted }) => persisted && stopWorker(), options);
+  addEventListener("freeze", stopWorker, options);
+  for (const type of ["pageshow", "resume"]) addEventListener(type, restartWorker, options);
   return {
     postMessage: (message) => worker?.postMessage(message),
     async close() {
       isClosing = true;
       await worker?.close();
-      removeEventListener("pagehide", handlePageHide);
-      removeEventListener("pageshow", handlePageShow);
+      listeners.abort();
     },
   };
 }
 
-function startWorker(storageName: string, listener: TransportListener): OwnWorker {
+/** `handleFailedStart` gets an error from before the worker has reached a leader. */
+function startWorker(
+  storageName: string,
+  listener: TransportListener,
+  handleFailedStart?: (error: ErrorDetails) => void,
+): OwnWorker {
   // Bundlers recognize exactly this expression.
   const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
   const postMessage = (message: PageMessage) => worker.postMessage(message);
@@ -55,7 +74,8 @@ function startWorker(storageName: string, listener: TransportListener): OwnWorke
     };
     worker.onerror = (event) => {
       const error = describeError(`the worker has failed: ${event.message ?? "it cannot be loaded"}`);
-      listener.handleMessage({ type: "failure", error });
+      if (attachmentCount === 0 && handleFailedStart) handleFailedStart(error);
+      else listener.handleMessage({ type: "failure", error });
       resolve();
     };
   });
@@ -68,7 +88,7 @@ function startWorker(storageName: string, listener: TransportListener): OwnWorke
       worker.terminate();
     },
     terminate() {
-      worker.onmessage = null;
+      worker.onmessage = worker.onerror = null;
       worker.terminate();
       reportEnd();
     },

@@ -2,10 +2,11 @@
 
 import { DeviceServer } from "../server.js";
 import {
+  acquireLeaderLock,
   acquireLock,
   announceLife,
   type ElectionMessage,
-  getLeaderLockName,
+  getUsageLockName,
   openElectionChannel,
   openRequestChannel,
   waitForEnd,
@@ -26,14 +27,27 @@ self.onmessage = async ({ data }: MessageEvent<PageMessage>) => {
   } else if ("message" in data) {
     follower?.postMessage(data.message, data.attachmentCount);
   } else {
-    follower = new Follower(data.storageName, {
-      handleAttached: () => postToPage("attached"),
-      handleDetached: () => postToPage("detached"),
-      handleMessage: postToPage,
-    });
-    leadTabs(data.storageName).catch(reportError);
+    joinTabs(data.storageName).catch(reportError);
   }
 };
+
+async function joinTabs(storageName: string): Promise<void> {
+  // At a takeover the site may be unreachable, or have another release.
+  const module = await fetchModule();
+  await acquireLock(getUsageLockName(storageName), { mode: "shared" });
+  follower = new Follower(storageName, {
+    handleAttached: () => postToPage("attached"),
+    handleDetached: () => postToPage("detached"),
+    handleMessage: postToPage,
+  });
+  await leadTabs(storageName, module);
+}
+
+async function fetchModule(): Promise<ArrayBuffer> {
+  const response = await fetch(new URL("../generated/sorrel_web_bg.wasm", import.meta.url));
+  if (!response.ok) throw new Error(`url=${response.url} has status=${response.status}`);
+  return response.arrayBuffer();
+}
 
 function postToPage(message: OwnWorkerMessage): void {
   postMessage(message);
@@ -49,14 +63,14 @@ function reportFailure(event: Event, error: unknown): void {
   server.reportFailure(error);
 }
 
-async function leadTabs(storageName: string): Promise<void> {
+async function leadTabs(storageName: string, module: ArrayBuffer): Promise<void> {
   const leaderId = crypto.randomUUID();
-  await acquireLock(getLeaderLockName(storageName));
+  await acquireLeaderLock(storageName);
   await announceLife(leaderId);
   if (isStopped) return;
   const deviceServer: DeviceServer = new DeviceServer({
     location: storageName,
-    loadModule: () => fetch(new URL("../generated/sorrel_web_bg.wasm", import.meta.url)),
+    loadModule: async () => module,
     openStorage: (mode, key) => openStorage(storageName, mode, key, (error) => deviceServer.reportFailure(error)),
     waitForNextTask: createTaskWaiter(),
   });

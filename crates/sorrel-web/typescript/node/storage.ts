@@ -13,6 +13,9 @@ const INSTANCE_FILE_NAME = "device.instance";
 /** The module creates it after the database's header, and takes an empty database beside it for damaged. */
 const MARKER_FILE_NAME = "device.lock";
 
+const RESERVE_FILE_NAME = "device.reserve";
+const RESERVE_STEP_BYTES = 256 << 10;
+
 const STAT_BLOCK_BYTES = 512;
 
 /** By the code of a system call's error: its name for the module. */
@@ -34,7 +37,7 @@ export async function openStorage(
   } else if (!fs.existsSync(databasePath)) {
     throw new SorrelError("deviceNotFound", `directory=${path} holds no device`);
   }
-  const releaseLock = await lockDirectory(path);
+  const releaseLock = await lockWithReserve(path);
   const [directory, files] = [openDirectory(path), new Map<string, DeviceFile>()];
   const close = async () => {
     for (const file of files.values()) file.close();
@@ -45,10 +48,24 @@ export async function openStorage(
     if (!fs.existsSync(databasePath)) fs.rmSync(join(path, MARKER_FILE_NAME), { force: true });
     for (const name of [...FILE_NAMES, INSTANCE_FILE_NAME]) files.set(name, directory.openFile(name, true, false));
     directory.syncDirectory();
-    return { files, storageKey, directory, confirmDevice: async () => {}, close };
+    return { files, storageKey, directory, confirmDevice: async () => {}, waitUntilDurable: async () => {}, close };
   } catch (error) {
     await close();
     throw error;
+  }
+}
+
+/** XFS needs some MiB to create the lock's socket. The module, which refills the reserve, has no files before that. */
+async function lockWithReserve(path: string): Promise<() => Promise<void>> {
+  for (const reservePath = join(path, RESERVE_FILE_NAME); ;) {
+    try {
+      return await lockDirectory(path);
+    } catch (error) {
+      if (ERROR_NAMES.get((error as NodeJS.ErrnoException).code ?? "") !== "QuotaExceededError") throw error;
+      const reserveBytes = fs.statSync(reservePath, { throwIfNoEntry: false })?.size;
+      if (!reserveBytes) throw new SorrelError("storageFull", `directory=${path} has no space for its lock`, true);
+      fs.truncateSync(reservePath, Math.max(0, reserveBytes - RESERVE_STEP_BYTES));
+    }
   }
 }
 
@@ -58,7 +75,7 @@ function createDirectory(path: string): void {
   if (fs.readdirSync(path).length === 0) fs.chmodSync(path, 0o700);
   // Any ancestor may be as new as the device: the app may have created it. One that cannot be opened is older.
   const fileSystemId = fs.statSync(path).dev;
-  for (let child = path; child !== dirname(child) && fs.statSync(dirname(child)).dev === fileSystemId; ) {
+  for (let child = path; child !== dirname(child) && fs.statSync(dirname(child)).dev === fileSystemId;) {
     child = dirname(child);
     try {
       syncDirectory(child);
@@ -88,7 +105,10 @@ function openDirectory(path: string): DeviceDirectory {
     },
     readStatus(name) {
       const { ino, ctimeMs, mtimeMs, size, blocks } = fs.statSync(join(path, name));
-      const [times, allocatedBytes] = [{ changeTimeMs: ctimeMs, modificationTimeMs: mtimeMs }, blocks * STAT_BLOCK_BYTES];
+      const [times, allocatedBytes] = [
+        { changeTimeMs: ctimeMs, modificationTimeMs: mtimeMs },
+        blocks * STAT_BLOCK_BYTES,
+      ];
       return { ...times, fileIndex: ino, sizeBytes: size, allocatedBytes };
     },
     setModificationTime: (name, timeMs) => fs.utimesSync(join(path, name), new Date(timeMs), new Date(timeMs)),
