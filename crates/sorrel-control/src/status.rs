@@ -1,5 +1,6 @@
 //! The status of a cluster, collected from its nodes over control links.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -34,6 +35,9 @@ pub struct ClusterStatus {
     pub changing_shards: usize,
     /// Moves that are needed for balance or a drain and have not started.
     pub planned_moves: usize,
+    /// Shards of which one zone has a majority even after those moves.
+    #[serde(skip)]
+    pub exposed_shards: usize,
     /// Pods that hold shards.
     pub pod_count: usize,
     /// The shards of the fullest node, divided by the mean of the nodes that hold any.
@@ -114,6 +118,7 @@ impl ClusterStatus {
                 stored_cells: 0,
                 changing_shards: 0,
                 planned_moves: 0,
+                exposed_shards: 0,
                 pod_count: 0,
                 max_shard_ratio: 0.0,
                 map_spread: None,
@@ -144,10 +149,6 @@ impl ClusterStatus {
         problems.extend(find_failure_problem(reports));
         problems.extend(list_refusal_problems(reports, &gateways));
         problems.extend(find_key_problem(reports));
-        // A silent node without shards has been replaced, or has not been started yet.
-        let holders = map.list_holders();
-        let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
-            .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
         let statuses = reports
             .iter()
             .map(|(id, report)| (*id, report.build_planner_status()));
@@ -155,11 +156,17 @@ impl ClusterStatus {
             statuses: statuses.collect(),
             ..Survey::default()
         };
-        let plan = plan_surveyed_moves(&map, &absent_ids.collect(), &survey);
+        let plan = plan_surveyed_moves(&map, &BTreeSet::new(), &survey);
         if plan.unplaced_count > 0 && plan.moves.is_empty() && changing_shards == 0 {
             problems.push(format!(
                 "{} replicas must leave their nodes, but no working node has room; start or add nodes",
                 plan.unplaced_count
+            ));
+        }
+        if plan.exposed_count > 0 {
+            problems.push(format!(
+                "one zone has a majority of the replicas of {} shards, until planned moves have ended",
+                plan.exposed_count
             ));
         }
         if !plan.moves.is_empty() && reports.values().any(|report| report.is_paused) {
@@ -177,6 +184,7 @@ impl ClusterStatus {
             stored_cells: list_statuses().map(|status| status.cell_count).sum(),
             changing_shards,
             planned_moves: plan.moves.len() + plan.unplaced_count,
+            exposed_shards: plan.remaining_exposed_count,
             pod_count: Topology::new(&map).get_pod_count(),
             max_shard_ratio: compute_max_shard_ratio(&map),
             map_spread: MapSpread::from_reports(reports),
@@ -264,7 +272,6 @@ fn list_gateways(reports: &Reports) -> Vec<GatewayStatus> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::time::{Duration, UNIX_EPOCH};
 
     use sorrel_wire::frame::NodeId;

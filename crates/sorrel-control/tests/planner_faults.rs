@@ -247,16 +247,31 @@ impl Model {
     }
 
     /// Returns a shard of `from` that can move, and a node without a fault that has room for it.
+    ///
+    /// While the zone of `from` has lost no node, the move must not raise the shard's count in a zone.
     fn find_possible_move(&self, from: NodeId, max_percent: u64) -> Option<(ShardId, NodeId)> {
+        let get_zone = |id: NodeId| &self.map.find_node(id).unwrap().zone;
+        let may_lose_zone = self.map.list_nodes().any(|(id, node)| {
+            node.zone == *get_zone(from)
+                && node.pod.is_some()
+                && (!node.is_active() || !self.is_working(id))
+        });
         let mut shards = self.list_stored_shards(from).into_iter();
         shards.find_map(|(shard, cell_count)| {
             let entry = self.map.get_shard(shard);
             let mut others = entry.replicas.iter().filter(|id| **id != from);
             let has_quorum = others.all(|id| self.is_working(*id));
+            let count_in_zone = |node_id| {
+                let others = entry.replicas.iter().filter(|id| **id != from);
+                others
+                    .filter(|id| get_zone(**id) == get_zone(node_id))
+                    .count()
+            };
             let (to, _) = self.map.list_nodes().find(|(to, node)| {
                 node.is_active()
                     && self.find_fault(*to).is_none()
                     && !entry.is_holder(*to)
+                    && (may_lose_zone || count_in_zone(*to) <= count_in_zone(from))
                     && (self.count_cells(*to) + cell_count) * 100
                         <= self.capacities[to] * max_percent
             })?;

@@ -47,7 +47,8 @@ impl<Service: PushService> Dispatcher<Service> {
     pub fn request_push(&self, address: Service::Address) -> Result<Admission, PushRejection> {
         let (key, target) = self.service.parse_target(address)?;
         let admission = (self.lock_scheduler()).request_push(key, target, Instant::now());
-        if admission == Admission::Queued {
+        // A coalesced request can advance the deadline of a push that waits for a retry.
+        if matches!(admission, Admission::Queued | Admission::Coalesced) {
             self.has_new_request.notify_one();
         }
         Ok(admission)

@@ -1,4 +1,7 @@
 //! A balanced, zone-aware assignment that differs from the current one in few replicas.
+//!
+//! No move raises the number of a shard's replicas in one zone, unless a node that may keep no shard
+//! leaves no choice. Pods, fullness and balance all yield to that.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +16,7 @@ use super::fullness::{
 };
 use super::pod_shares::assign_shards;
 use super::survey::Liveness;
-use sorrel_relay::map::{ClusterMap, MovePhase, PodId};
+use sorrel_relay::map::{ClusterMap, MovePhase, PodId, find_most_common};
 
 /// The replacement of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,12 +36,17 @@ pub struct Plan {
     pub moves: Vec<PlannedMove>,
     /// The replicas that must leave their node, and that no working node has room for.
     pub unplaced_count: usize,
+    /// The shards of which one zone has a majority now, and none after the moves.
+    pub exposed_count: usize,
+    /// The shards of which one zone has a majority after the moves.
+    pub remaining_exposed_count: usize,
 }
 
 /// Returns the moves that remain after those in progress, if every node works and has room.
 ///
 /// Draining and lost nodes and `dead_ids` lose their shards, and `full_ids` receive none. Each shard
-/// is in one of the pods of [`ClusterMap::plan_pods`], and is spread over as many zones as possible.
+/// is spread over as many zones as possible, and where that allows, is in one of the pods of
+/// [`ClusterMap::plan_pods`].
 /// Within those constraints, the shard counts of a pod end up differing by at most one.
 pub fn plan_moves(
     map: &ClusterMap,
@@ -46,15 +54,23 @@ pub fn plan_moves(
     full_ids: &BTreeSet<NodeId>,
 ) -> Vec<PlannedMove> {
     let survey = Survey::default();
-    let assignment = Assignment::new(map, &survey, dead_ids, |id| !full_ids.contains(&id));
+    let pods = map.plan_pods(dead_ids, &BTreeSet::new());
+    let assignment = Assignment::new(map, &survey, &pods, &BTreeSet::new(), |id| {
+        !full_ids.contains(&id)
+    });
     assignment.build_plan().moves
 }
 
 /// Like [`plan_moves`], but every target works and has room for its shards according to `survey`.
-/// That takes precedence over zones and equal shard counts.
+/// That takes precedence over more zones and equal shard counts.
 pub fn plan_surveyed_moves(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>, survey: &Survey) -> Plan {
     let liveness = Liveness::new(map, survey);
-    let mut assignment = Assignment::new(map, survey, dead_ids, |id| liveness.can_receive(map, id));
+    let (pods, failed_pods) = (
+        liveness.plan_pods(map, dead_ids),
+        liveness.list_failed_pods(map),
+    );
+    let can_receive = |id| liveness.can_receive(map, id) && !failed_pods.contains(&pods[&id]);
+    let mut assignment = Assignment::new(map, survey, &pods, &failed_pods, can_receive);
     for node in &mut assignment.nodes {
         node.is_working = liveness.is_working(node.node_id) && !map.is_lost(node.node_id);
         if let Some(status) = survey.statuses.get(&node.node_id) {
@@ -62,6 +78,11 @@ pub fn plan_surveyed_moves(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>, survey
             let shards = shards.map(|shard| (shard.shard_id, shard.cell_count));
             node.space = NodeSpace::new(status, shards);
         }
+    }
+    for shard in &mut assignment.shards {
+        let entry = map.get_shard(shard.shard_id);
+        let working = entry.replicas.iter().filter(|id| liveness.is_working(**id));
+        shard.is_blocked = entry.joining.is_empty() && working.count() < entry.get_quorum_size();
     }
     assignment.build_plan()
 }
@@ -72,6 +93,8 @@ struct Assignment<'survey> {
     nodes: Vec<Node>,
     shards: Vec<Shard>,
     targets: BTreeMap<PodId, Targets>,
+    /// The zones with a node that is dead, lost or drained.
+    reduced_zones: BTreeSet<usize>,
 }
 
 /// The conditions on the target of a move.
@@ -85,6 +108,9 @@ struct TargetLimit {
 impl TargetLimit {
     /// For a replica that may stay where it is.
     const OPTIONAL: Self = Self::new(MAX_RECEIVED_PERCENT, false);
+
+    /// For one of a majority in one zone.
+    const REPAIR: Self = Self::new(MAX_KEPT_PERCENT, false);
 
     /// For one that must leave, in the order of preference.
     const EVACUATION: [Self; 3] = [
@@ -126,6 +152,8 @@ struct Shard {
     cell_count: u64,
     /// A move or join is in progress, so a further move would have to wait.
     is_busy: bool,
+    /// It has no majority, so a move could not start, and would only distort the others' targets.
+    is_blocked: bool,
     current: Vec<usize>,
     planned: Vec<usize>,
 }
@@ -134,19 +162,24 @@ impl<'survey> Assignment<'survey> {
     fn new(
         map: &ClusterMap,
         survey: &'survey Survey,
-        dead_ids: &BTreeSet<NodeId>,
+        pods: &BTreeMap<NodeId, PodId>,
+        failed_pods: &BTreeSet<PodId>,
         can_receive: impl Fn(NodeId) -> bool,
     ) -> Self {
-        let pods = map.plan_pods(dead_ids);
+        let mut reduced_zones = BTreeSet::new();
         let mut zones = BTreeMap::new();
         let mut indexes = BTreeMap::new();
         let mut nodes = Vec::new();
         for (index, (node_id, node)) in map.list_nodes().enumerate() {
             let pod = pods.get(&node_id).copied();
             indexes.insert(node_id, index);
+            let zone = *zones.entry(&node.zone).or_insert(index);
+            if pod.is_none() && node.pod.is_some() {
+                reduced_zones.insert(zone);
+            }
             nodes.push(Node {
                 node_id,
-                zone: *zones.entry(&node.zone).or_insert(index),
+                zone,
                 pod,
                 may_receive: pod.is_some() && can_receive(node_id),
                 is_working: true,
@@ -166,11 +199,16 @@ impl<'survey> Assignment<'survey> {
             for index in &current {
                 nodes[*index].shards.insert(shard_index);
             }
+            let replica_pods = entry
+                .replicas
+                .iter()
+                .filter_map(|id| map.find_node(*id)?.pod);
             shards.push(Shard {
                 shard_id,
-                pod: PodId::default(),
+                pod: find_most_common(replica_pods).unwrap_or_default(),
                 cell_count: cell_counts[shard_index],
                 is_busy: !entry.is_stable(),
+                is_blocked: false,
                 planned: current.clone(),
                 current,
             });
@@ -186,25 +224,32 @@ impl<'survey> Assignment<'survey> {
                 targets.zones.insert(node.zone);
             }
         }
-        if pod_sizes.is_empty() {
-            shards.clear();
-        } else {
-            let list_pods = |shard: &Shard| {
-                Vec::from_iter(shard.current.iter().filter_map(|index| nodes[*index].pod))
+        // The shards of a failed pod stay in it, except for the replicas that must leave their nodes.
+        pod_sizes.retain(|pod, _| !failed_pods.contains(pod));
+        if !pod_sizes.is_empty() {
+            let shards = (shards.iter_mut()).filter(|shard| !failed_pods.contains(&shard.pod));
+            let shards = Vec::from_iter(shards);
+            let list_pods = |shard: &&mut Shard| {
+                let pods = shard.current.iter().filter_map(|index| nodes[*index].pod);
+                Vec::from_iter(pods.filter(|pod| pod_sizes.contains_key(pod)))
             };
             let replica_pods: Vec<_> = shards.iter().map(list_pods).collect();
             for (shard, pod) in shards
-                .iter_mut()
+                .into_iter()
                 .zip(assign_shards(&replica_pods, &pod_sizes))
             {
                 shard.pod = pod;
             }
+        }
+        for shard in &shards {
+            targets.entry(shard.pod).or_default();
         }
         Self {
             survey,
             nodes,
             shards,
             targets,
+            reduced_zones,
         }
     }
 
@@ -221,7 +266,21 @@ impl<'survey> Assignment<'survey> {
         Plan {
             moves: self.list_moves(),
             unplaced_count,
+            remaining_exposed_count: (self.shards.iter())
+                .filter(|shard| self.has_zone_majority(&shard.planned))
+                .count(),
+            exposed_count: (self.shards.iter())
+                .filter(|shard| {
+                    self.has_zone_majority(&shard.current)
+                        && !self.has_zone_majority(&shard.planned)
+                })
+                .count(),
         }
+    }
+
+    fn has_zone_majority(&self, replicas: &[usize]) -> bool {
+        (replicas.iter())
+            .any(|from| self.count_others(replicas, *from, *from) >= replicas.len() / 2)
     }
 
     /// Moves the replicas that must leave their node, and returns the number of those without a target.
@@ -233,7 +292,7 @@ impl<'survey> Assignment<'survey> {
                 let node = &self.nodes[from];
                 let is_stalled =
                     (self.survey.stalled_transfers).contains(&(shard.shard_id, node.node_id));
-                if node.pod.is_none() || is_stalled {
+                if self.must_leave(shard, from) && !shard.is_blocked {
                     let is_redundant = node.is_working && !is_stalled;
                     replicas.push((is_redundant, Reverse(shard.cell_count), index, from));
                 }
@@ -242,12 +301,8 @@ impl<'survey> Assignment<'survey> {
         replicas.sort();
         let mut unplaced_count = 0;
         for (_, _, shard, from) in replicas {
-            let mut pods = std::iter::once(self.get_targets(shard)).chain(self.targets.values());
-            let to = pods.find_map(|targets| {
-                let mut limits = TargetLimit::EVACUATION.into_iter();
-                limits.find_map(|limit| self.select_target_among(targets, shard, from, limit))
-            });
-            match to {
+            let mut limits = TargetLimit::EVACUATION.into_iter();
+            match limits.find_map(|limit| self.select_target_in_any_pod(shard, from, |_| limit)) {
                 Some(to) => self.move_replica(shard, from, to),
                 None => unplaced_count += 1,
             }
@@ -262,7 +317,8 @@ impl<'survey> Assignment<'survey> {
                 if self.nodes[from]
                     .pod
                     .is_some_and(|pod| pod != self.shards[shard].pod)
-                    && let Some(to) = self.select_target(shard, from, TargetLimit::OPTIONAL)
+                    && let Some(to) = self.select_target(shard, from)
+                    && self.keeps_zones(shard, from, to)
                 {
                     self.move_replica(shard, from, to);
                 }
@@ -281,17 +337,17 @@ impl<'survey> Assignment<'survey> {
     }
 
     /// Prefers a move that keeps its shard's zones, and then the smallest shard that is enough, or else
-    /// the largest. A node that refuses writes is worse than two replicas in one zone.
+    /// the largest. A replica enters a zone with more of them only if its own has lost a node, and so has
+    /// too little room.
     fn find_relieving_move(&self, from: usize) -> Option<(usize, usize)> {
         let node = &self.nodes[from];
         let shards = node.shards.iter().copied();
         let moves = shards
             .filter(|shard| self.shards[*shard].cell_count > 0)
             .filter_map(|shard| {
-                Some((
-                    shard,
-                    self.select_target(shard, from, TargetLimit::OPTIONAL)?,
-                ))
+                let to = self.select_target_in_any_pod(shard, from, |_| TargetLimit::OPTIONAL)?;
+                (self.keeps_zones(shard, from, to) || self.reduced_zones.contains(&node.zone))
+                    .then_some((shard, to))
             });
         moves.min_by_key(|&(shard, to)| {
             let Shard {
@@ -299,8 +355,7 @@ impl<'survey> Assignment<'survey> {
                 is_busy,
                 ..
             } = self.shards[shard];
-            let loses_zone =
-                self.count_in_zone(shard, from, to) > self.count_in_zone(shard, from, from);
+            let loses_zone = !self.keeps_zones(shard, from, to);
             let size_rank = match node.space.is_overfull(cell_count) {
                 true => u64::MAX - cell_count,
                 false => cell_count,
@@ -311,21 +366,32 @@ impl<'survey> Assignment<'survey> {
 
     fn spread_zones(&mut self) {
         for shard in 0..self.shards.len() {
-            while self.get_targets(shard).zones.len() > 1 {
-                let count_in_own_zone = |from: usize| self.count_in_zone(shard, from, from);
-                let replicas = self.shards[shard].planned.iter().copied();
-                let from = replicas
-                    .filter(|from| count_in_own_zone(*from) > 0)
-                    .max_by_key(|from| (count_in_own_zone(*from), self.nodes[*from].shards.len()));
-                let Some(from) = from else { break };
-                match self.select_target(shard, from, TargetLimit::OPTIONAL) {
-                    Some(to) if self.count_in_zone(shard, from, to) < count_in_own_zone(from) => {
-                        self.move_replica(shard, from, to);
-                    }
-                    _ => break,
-                }
+            while let Some((from, to)) = self.find_spreading_move(shard) {
+                self.move_replica(shard, from, to);
             }
         }
+    }
+
+    /// A replica leaves its shard's pod only for a zone that stays a minority, from one with a majority.
+    fn find_spreading_move(&self, shard: usize) -> Option<(usize, usize)> {
+        let replicas = &self.shards[shard].planned;
+        let count_in_own_zone = |from: usize| self.count_in_zone(shard, from, from);
+        let from = (replicas.iter().copied())
+            .filter(|from| count_in_own_zone(*from) > 0)
+            .max_by_key(|from| (count_in_own_zone(*from), self.nodes[*from].shards.len()))?;
+        let is_below = |to: &usize, count| self.count_in_zone(shard, from, *to) < count;
+        let to =
+            (self.select_target(shard, from)).filter(|to| is_below(to, count_in_own_zone(from)));
+        if to.is_some() || !self.has_zone_majority(replicas) {
+            return Some((from, to?));
+        }
+        // A node of a reduced zone at that limit would soon give the replica back.
+        let get_limit = |zone| match self.reduced_zones.contains(&zone) {
+            true => TargetLimit::OPTIONAL,
+            false => TargetLimit::REPAIR,
+        };
+        let to = self.select_target_in_any_pod(shard, from, get_limit)?;
+        is_below(&to, replicas.len() / 2).then_some((from, to))
     }
 
     /// Moves replicas from the fullest node to the emptiest that the zones allow. Each move lowers
@@ -357,8 +423,7 @@ impl<'survey> Assignment<'survey> {
         targets.find_map(|(_, to)| {
             let movable = shards.iter().copied().filter(|shard| {
                 self.shards[*shard].pod == pod
-                    && self.count_in_zone(*shard, from, *to)
-                        <= self.count_in_zone(*shard, from, from)
+                    && self.keeps_zones(*shard, from, *to)
                     && self.can_move(*shard, from, *to, TargetLimit::OPTIONAL)
             });
             let best = movable.min_by_key(|shard| {
@@ -377,34 +442,55 @@ impl<'survey> Assignment<'survey> {
     }
 
     /// Returns the emptiest node of its pod in the zones that the other replicas of `shard` use least.
-    fn select_target(&self, shard: usize, from: usize, limit: TargetLimit) -> Option<usize> {
-        self.select_target_among(self.get_targets(shard), shard, from, limit)
+    fn select_target(&self, shard: usize, from: usize) -> Option<usize> {
+        let pods = [self.get_targets(shard)];
+        self.select_target_among(pods, shard, from, |_| TargetLimit::OPTIONAL)
     }
 
-    fn select_target_among(
+    /// The same, in another pod if that has a better zone. `get_limit` takes the target's zone.
+    fn select_target_in_any_pod(
         &self,
-        targets: &Targets,
         shard: usize,
         from: usize,
-        limit: TargetLimit,
+        get_limit: impl Fn(usize) -> TargetLimit,
     ) -> Option<usize> {
-        let planned = &self.shards[shard].planned;
-        let Targets { nodes, zones } = targets;
-        let least_possible_count = (planned.len() - 1) / zones.len().max(1);
-        let mut best: Option<(usize, usize)> = None;
-        for (_, to) in nodes
-            .iter()
-            .filter(|(_, to)| self.can_move(shard, from, *to, limit))
-        {
-            let count = self.count_in_zone(shard, from, *to);
-            if best.is_none_or(|(best_count, _)| count < best_count) {
-                best = Some((count, *to));
+        let others = (self.targets.iter()).filter(|(pod, _)| **pod != self.shards[shard].pod);
+        let pods = [self.get_targets(shard)]
+            .into_iter()
+            .chain(others.map(|(_, targets)| targets));
+        self.select_target_among(pods, shard, from, get_limit)
+    }
+
+    fn select_target_among<'pods>(
+        &self,
+        pods: impl IntoIterator<Item = &'pods Targets>,
+        shard: usize,
+        from: usize,
+        get_limit: impl Fn(usize) -> TargetLimit,
+    ) -> Option<usize> {
+        let (mut best, mut best_count) = (None, usize::MAX);
+        for Targets { nodes, zones } in pods {
+            // A zone is named by the index of one of its nodes.
+            let counts = zones
+                .iter()
+                .map(|zone| self.count_in_zone(shard, from, *zone));
+            let least_count = counts.min().unwrap_or(usize::MAX);
+            for &(_, to) in nodes {
+                if best_count <= least_count {
+                    break;
+                }
+                let count = self.count_in_zone(shard, from, to);
+                if count < best_count
+                    && self.can_move(shard, from, to, get_limit(self.nodes[to].zone))
+                {
+                    (best, best_count) = (Some(to), count);
+                }
             }
-            if count == 0 || (zones.len() == 1 && count <= least_possible_count) {
+            if best_count == 0 {
                 break;
             }
         }
-        best.map(|(_, to)| to)
+        best
     }
 
     /// Returns whether `to` has room for `shard`, and is not known to be unable to fetch it.
@@ -422,7 +508,8 @@ impl<'survey> Assignment<'survey> {
         } else {
             shard.cell_count
         };
-        !shard.planned.contains(&to)
+        !shard.is_blocked
+            && !shard.planned.contains(&to)
             && target.space.has_room(added_count, limit.max_percent)
             && (limit.allows_delayed || !self.survey.delayed_ids.contains(&target.node_id))
             && !self.survey.failed_transfers.contains(&transfer)
@@ -432,11 +519,16 @@ impl<'survey> Assignment<'survey> {
 
     /// Returns the number of replicas of `shard`, other than `from`, in the zone of `node`.
     fn count_in_zone(&self, shard: usize, from: usize, node: usize) -> usize {
-        let others = self.shards[shard]
-            .planned
-            .iter()
-            .filter(|other| **other != from);
+        self.count_others(&self.shards[shard].planned, from, node)
+    }
+
+    fn count_others(&self, replicas: &[usize], from: usize, node: usize) -> usize {
+        let others = replicas.iter().filter(|other| **other != from);
         (others.filter(|other| self.nodes[**other].zone == self.nodes[node].zone)).count()
+    }
+
+    fn keeps_zones(&self, shard: usize, from: usize, to: usize) -> bool {
+        self.count_in_zone(shard, from, to) <= self.count_in_zone(shard, from, from)
     }
 
     fn move_replica(&mut self, shard: usize, from: usize, to: usize) {
@@ -467,25 +559,65 @@ impl<'survey> Assignment<'survey> {
 
     /// Pairs each replica that leaves with one that arrives, in the same zone if there is one, so
     /// that the shard stays spread between its moves.
+    ///
+    /// Any of a shard's moves may start first. So one that would crowd a zone until another has ended
+    /// is left to a later plan.
     fn list_moves(&self) -> Vec<PlannedMove> {
         let mut moves = Vec::new();
-        for shard in &self.shards {
-            let subtract = |left: &[usize], right: &[usize]| -> Vec<&Node> {
-                let indexes = left.iter().filter(|index| !right.contains(index));
-                indexes.map(|index| &self.nodes[*index]).collect()
+        for shard in self
+            .shards
+            .iter()
+            .filter(|shard| shard.planned != shard.current)
+        {
+            let subtract = |left: &[usize], right: &[usize]| {
+                Vec::from_iter(left.iter().copied().filter(|index| !right.contains(index)))
             };
+            let count_others = |from, node| self.count_others(&shard.current, from, node);
+            let is_same_zone =
+                |from: usize, to: usize| self.nodes[from].zone == self.nodes[to].zone;
             let mut arriving = subtract(&shard.planned, &shard.current);
             let mut leaving = subtract(&shard.current, &shard.planned);
-            leaving.sort_by_key(|from| arriving.iter().all(|to| to.zone != from.zone));
+            leaving.sort_by_key(|from| {
+                let changes_zone = arriving.iter().all(|to| !is_same_zone(*from, *to));
+                (
+                    changes_zone,
+                    self.nodes[*from].pod.is_some(),
+                    Reverse(count_others(*from, *from)),
+                )
+            });
+            let mut pairs = Vec::new();
             for from in leaving {
-                let index = arriving.iter().position(|to| to.zone == from.zone);
-                moves.push(PlannedMove {
-                    shard: shard.shard_id,
-                    from: from.node_id,
-                    to: arriving.remove(index.unwrap_or(0)).node_id,
+                let index = (0..arriving.len()).min_by_key(|index| {
+                    let to = arriving[*index];
+                    (!is_same_zone(from, to), count_others(from, to))
                 });
+                pairs.push((
+                    from,
+                    arriving.remove(index.expect("as many arrive as leave")),
+                ));
             }
+            let keeps_zones =
+                |&(from, to): &(usize, usize)| count_others(from, to) <= count_others(from, from);
+            if pairs.iter().any(keeps_zones) {
+                pairs.retain(|pair| keeps_zones(pair) || self.must_leave(shard, pair.0));
+            }
+            // A move for balance can be the same in every plan, and must not keep the others waiting.
+            pairs.sort_by_key(|&(from, to)| {
+                let adds_zone = count_others(from, to) < count_others(from, from);
+                (!adds_zone, self.nodes[from].pod == self.nodes[to].pod)
+            });
+            moves.extend(pairs.into_iter().map(|(from, to)| PlannedMove {
+                shard: shard.shard_id,
+                from: self.nodes[from].node_id,
+                to: self.nodes[to].node_id,
+            }));
         }
         moves
+    }
+
+    fn must_leave(&self, shard: &Shard, from: usize) -> bool {
+        let node = &self.nodes[from];
+        node.pod.is_none()
+            || (self.survey.stalled_transfers).contains(&(shard.shard_id, node.node_id))
     }
 }

@@ -8,7 +8,7 @@ use sorrel_wire::frame::NodeId;
 use super::survey::Liveness;
 use super::{PlannedMove, Survey, plan_moves, plan_surveyed_moves};
 use sorrel_relay::ControlConfig;
-use sorrel_relay::map::{ClusterMap, MapChange, MovePhase, NodeState};
+use sorrel_relay::map::{ClusterMap, MapChange, MovePhase, NodeState, PodId};
 
 /// At most one in this many shards moves at a time.
 const SHARDS_PER_MOVE: usize = 4;
@@ -46,7 +46,7 @@ pub fn schedule_changes(
     };
     let mut changes = round.list_cancellations();
     if changes.is_empty() {
-        changes = list_pod_changes(map, &round.dead_ids);
+        changes = list_pod_changes(map, round.liveness.plan_pods(map, &round.dead_ids));
         changes.extend(round.list_starts());
     }
     changes
@@ -56,17 +56,18 @@ pub fn schedule_changes(
 /// once the moves in progress have ended.
 pub fn has_planned_changes(map: &ClusterMap) -> bool {
     let no_ids = BTreeSet::new();
-    !list_pod_changes(map, &no_ids).is_empty() || !plan_moves(map, &no_ids, &no_ids).is_empty()
+    let pods = map.plan_pods(&no_ids, &BTreeSet::new());
+    !list_pod_changes(map, pods).is_empty() || !plan_moves(map, &no_ids, &no_ids).is_empty()
 }
 
-fn list_pod_changes(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>) -> Vec<MapChange> {
-    let pods = map.plan_pods(dead_ids).into_iter();
-    pods.filter(|(node_id, pod)| {
-        map.find_node(*node_id)
-            .is_some_and(|node| node.pod != Some(*pod))
-    })
-    .map(|(node_id, pod)| MapChange::SetPod { node_id, pod })
-    .collect()
+fn list_pod_changes(map: &ClusterMap, pods: BTreeMap<NodeId, PodId>) -> Vec<MapChange> {
+    pods.into_iter()
+        .filter(|(node_id, pod)| {
+            map.find_node(*node_id)
+                .is_some_and(|node| node.pod != Some(*pod))
+        })
+        .map(|(node_id, pod)| MapChange::SetPod { node_id, pod })
+        .collect()
 }
 
 impl Round<'_> {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sorrel_relay::NodeStatus;
-use sorrel_relay::map::ClusterMap;
+use sorrel_relay::map::{ClusterMap, PodId};
 use sorrel_relay::message::SpaceLevel;
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
 
-/// If more than one in this many nodes is down, the cause is probably the network or a whole
+/// If more than one in this many holders is down, the cause is probably the network or a whole
 /// zone. Copying their shards would load and fill the remaining nodes, so none is replaced.
 const NODES_PER_REPLACEMENT: usize = 4;
 
@@ -53,9 +53,9 @@ impl Survey {
     pub fn list_dead_nodes(&self, map: &ClusterMap, timeout: Duration) -> BTreeSet<NodeId> {
         let liveness = Liveness::new(map, self);
         let mut down_holders = map.list_holders();
+        let max_down_count = (down_holders.len() / NODES_PER_REPLACEMENT).max(1);
         down_holders.retain(|id| !liveness.is_working(*id) && !map.is_lost(*id));
-        let is_outage =
-            down_holders.len() > (map.list_nodes().count() / NODES_PER_REPLACEMENT).max(1);
+        let is_outage = down_holders.len() > max_down_count;
         let node_ids = map.list_nodes().map(|(node_id, _)| node_id);
         node_ids
             .filter(|id| !(is_outage && down_holders.contains(id)))
@@ -113,6 +113,38 @@ impl<'survey> Liveness<'survey> {
             None => (self.observations.get(&node_id))
                 .is_some_and(|node| node.hearing_count * 2 > node.neighbor_count),
         }
+    }
+
+    /// Returns the pod that each node should be in, unless it may keep no shard. Pods are formed only from
+    /// nodes that hold shards or work, since any other may never start.
+    pub fn plan_pods(
+        &self,
+        map: &ClusterMap,
+        dead_ids: &BTreeSet<NodeId>,
+    ) -> BTreeMap<NodeId, PodId> {
+        let holder_ids = map.list_holders();
+        let node_ids = map.list_nodes().map(|(node_id, _)| node_id);
+        let absent_ids = node_ids.filter(|id| !holder_ids.contains(id) && !self.is_working(*id));
+        let excluded_ids = absent_ids.chain(dead_ids.iter().copied()).collect();
+        map.plan_pods(&excluded_ids, &self.list_failed_pods(map))
+    }
+
+    /// Returns the pods in which at most half of the holders work, unless that is true of all. A node
+    /// that entered one would have too few witnesses to restart, or to finish a move.
+    pub fn list_failed_pods(&self, map: &ClusterMap) -> BTreeSet<PodId> {
+        let mut margins = BTreeMap::<PodId, i32>::new();
+        for node_id in map
+            .list_holders()
+            .into_iter()
+            .filter(|id| !map.is_lost(*id))
+        {
+            if let Some(pod) = map.find_node(node_id).and_then(|node| node.pod) {
+                *margins.entry(pod).or_default() += if self.is_working(node_id) { 1 } else { -1 };
+            }
+        }
+        let has_working_pod = margins.values().any(|margin| *margin > 0);
+        margins.retain(|_, margin| has_working_pod && *margin <= 0);
+        margins.into_keys().collect()
     }
 
     /// Returns whether a move to the node can start now.

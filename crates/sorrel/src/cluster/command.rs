@@ -301,10 +301,9 @@ async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
     layout.check_root_start_is_complete()?;
     let status = query_own_cluster(&layout).await?;
     let map = status.map.as_ref().ok_or(OperatorError::NoAnswer);
+    let is_root_finished = layout.compare_root_keys(&status)?.is_some();
     layout.refresh_summary(map.map_err(membership::explain_error)?)?;
     layout.refresh_record().await?;
-    // The summary now lists the processes that were added after the backup.
-    let is_root_finished = layout.compare_root_keys(&status)?.is_some();
     check_other_changes(&layout, &status).await?;
     let secrets = layout.load_shared_secrets()?;
     // Without a running gateway, nothing would show that all their files are outdated.

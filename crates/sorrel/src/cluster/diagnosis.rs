@@ -62,7 +62,8 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
     warnings.extend(find_fixed_setting_warning(layout, map));
     warnings.extend(find_shard_shortage(layout));
     warnings.extend(describe_absent_nodes(status));
-    warnings.extend(find_zone_warning(map, &BTreeSet::new()));
+    warnings
+        .extend(find_zone_warning(map, &BTreeSet::new()).or_else(|| find_majority_warning(status)));
     let summary = &layout.summary;
     let list_reports = || status.gateways.iter().map(|gateway| &gateway.report);
     let mut silent_ids = Vec::from_iter(summary.gateways.iter().map(|entry| entry.gateway_id));
@@ -168,6 +169,26 @@ pub(super) fn describe_absent_nodes(status: &ClusterStatus) -> Option<String> {
     (!node_ids.is_empty()).then(|| format!("node_ids={node_ids:?} do not answer; {advice}"))
 }
 
+/// Returns whether nodes in `zones` can hold a shard so that each zone has a minority of its replicas.
+fn can_survive_zone_loss(zones: &[&str], replica_count: usize) -> bool {
+    let mut node_counts = BTreeMap::<_, usize>::new();
+    (zones.iter()).for_each(|zone| *node_counts.entry(zone).or_default() += 1);
+    let counts = (node_counts.values()).map(|count| (*count).min(replica_count / 2));
+    counts.sum::<usize>() >= replica_count
+}
+
+/// Returns a warning if the members have enough zones, and yet the planner leaves shards dependent on one.
+pub(super) fn find_majority_warning(status: &ClusterStatus) -> Option<String> {
+    let (map, shard_count) = (status.map.as_ref()?, status.exposed_shards);
+    let zones = Vec::from_iter(map.list_nodes().map(|(_, node)| node.zone.as_str()));
+    (shard_count > 0 && can_survive_zone_loss(&zones, map.get_replication_factor())).then(|| {
+        format!(
+            "zone redundancy is lost for {shard_count} shards, because a zone has no running node with \
+             room for them, and the failure of another zone stops their writes; add or start nodes there"
+        )
+    })
+}
+
 /// Returns a warning if the members could survive the loss of any zone, but those that stay active
 /// without `draining_ids` cannot.
 pub(super) fn find_zone_warning(
@@ -175,17 +196,7 @@ pub(super) fn find_zone_warning(
     draining_ids: &BTreeSet<NodeId>,
 ) -> Option<String> {
     let replica_count = map.get_replication_factor();
-    // Each zone may hold a minority of a shard's replicas.
-    let is_redundant = |zones: &[&str]| {
-        let mut node_counts = BTreeMap::<_, usize>::new();
-        zones
-            .iter()
-            .for_each(|zone| *node_counts.entry(zone).or_default() += 1);
-        let counts = node_counts
-            .values()
-            .map(|count| (*count).min(replica_count / 2));
-        counts.sum::<usize>() >= replica_count
-    };
+    let is_redundant = |zones: &[&str]| can_survive_zone_loss(zones, replica_count);
     let all_zones = Vec::from_iter(map.list_nodes().map(|(_, node)| node.zone.as_str()));
     let active_nodes =
         (map.list_nodes()).filter(|(id, node)| node.is_active() && !draining_ids.contains(id));

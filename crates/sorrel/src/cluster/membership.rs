@@ -10,7 +10,7 @@ use sorrel_relay::map::{ChangeError, ClusterMap, NodeState};
 use sorrel_wire::frame::NodeId;
 
 use super::ClusterStatus;
-use super::diagnosis::{check_directory, find_zone_warning};
+use super::diagnosis::{check_directory, find_majority_warning, find_zone_warning};
 use super::endpoint::Endpoint;
 use super::layout::Layout;
 use super::progress::wait_for_status;
@@ -72,8 +72,9 @@ pub(super) async fn drain_nodes(
         .set_node_states(node_ids, NodeState::Draining)
         .await;
     result.map_err(explain_error)?;
-    let map = operator.fetch_map().await.map_err(explain_error)?;
-    if let Some(warning) = find_zone_warning(&map, node_ids) {
+    let status = operator.query_status().await;
+    let warning = (status.map.as_ref()).and_then(|map| find_zone_warning(map, node_ids));
+    if let Some(warning) = warning.or_else(|| find_majority_warning(&status)) {
         print_note(format_args!(
             "warning: {warning}; `sorrel cluster drain --cancel` undoes the drain"
         ));

@@ -12,7 +12,7 @@ use sorrel_net::link::PeerTrust;
 use sorrel_net::{Credentials, TrustAnchor};
 use sorrel_notifier::{NotifierSecrets, load_notifier_config};
 
-use super::layout::{Layout, TLS_FILE_NAME};
+use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout, TLS_FILE_NAME};
 use super::operator_keys::KeyFile;
 use super::{ClusterStatus, ProcessId};
 
@@ -40,7 +40,7 @@ impl Layout {
     pub fn compare_root_keys(&self, status: &ClusterStatus) -> Result<Option<String>> {
         let own_anchors = format_anchors(&self.load_authority()?.list_trust_anchors());
         let is_overlapping = own_anchors.len() > 1;
-        let holders = self.list_anchor_holders(status);
+        let holders = self.list_anchor_holders(status)?;
         // Its authority succeeds one of the directory's, and is none of them.
         let later_holder = holders.iter().find(|(_, anchors)| {
             matches!(&anchors[..], [new, old] if own_anchors.contains(old) && !own_anchors.contains(new))
@@ -94,7 +94,7 @@ impl Layout {
     }
 
     /// Returns the name and the trust anchors of each running process and each readable `tls.pem`.
-    fn list_anchor_holders(&self, status: &ClusterStatus) -> Vec<(String, Vec<String>)> {
+    fn list_anchor_holders(&self, status: &ClusterStatus) -> Result<Vec<(String, Vec<String>)>> {
         let nodes = status.nodes.iter().filter_map(|node| match &node.trust {
             Some(PeerTrust::Anchors(anchors)) => {
                 let name = format!("the running node-{}", node.member.node_id.0);
@@ -106,11 +106,19 @@ impl Layout {
             let name = format!("the running gateway-{}", gateway.report.gateway_id);
             (name, gateway.report.trust_anchors.clone())
         });
-        let files = self.list_tls_files().into_iter().filter_map(|path| {
+        // A process that was added after the backup is not listed yet.
+        let mut paths = Vec::new();
+        for entry in self.get_directory().read_dir()? {
+            let path = entry?.path();
+            paths.extend(
+                [path.join(CREDENTIALS_DIRECTORY_NAME), path].map(|path| path.join(TLS_FILE_NAME)),
+            );
+        }
+        let files = paths.into_iter().filter_map(|path| {
             let anchors = Credentials::load(&path).ok()?.list_trust_anchors();
             Some((format!("{path:?}"), format_anchors(&anchors)))
         });
-        nodes.chain(gateways).chain(files).collect()
+        Ok(nodes.chain(gateways).chain(files).collect())
     }
 
     /// Returns a gateway's file that the directory's signing key has signed only as the previous one.
