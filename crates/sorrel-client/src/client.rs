@@ -3,8 +3,6 @@
 mod archives;
 mod blob_selector;
 mod deleting;
-#[cfg(not(target_family = "wasm"))]
-mod directory_export;
 mod membership;
 mod pruning;
 mod push;
@@ -26,10 +24,10 @@ use sorrel_sync::{
 use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 pub use self::archives::{Archive, SegmentReader, generate_recovery_key};
+#[cfg(not(target_family = "wasm"))]
+pub use self::archives::{CURSOR_EXTENSION, read_archive_cursors};
 pub use self::blob_selector::BlobSelector;
 pub(crate) use self::blob_selector::ReceiptSenders;
-#[cfg(not(target_family = "wasm"))]
-pub use self::directory_export::{ExportError, ExportSummary};
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;

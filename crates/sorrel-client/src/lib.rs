@@ -48,7 +48,7 @@ pub use client::{
     generate_recovery_key,
 };
 #[cfg(not(target_family = "wasm"))]
-pub use client::{ExportError, ExportSummary};
+pub use client::{CURSOR_EXTENSION, read_archive_cursors};
 pub use driver::{ConnectionError, ConnectionState, CreditError, CreditSource, Driver};
 pub use error::{ClientError, ErrorKind};
 pub use events::{ClientEvent, EventStream, EventStreamError};

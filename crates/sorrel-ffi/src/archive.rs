@@ -14,6 +14,9 @@ pub struct ArchiveSegment {
     pub data: Bytes,
     /// Store it once `data` is stored, and pass it to the next export.
     pub cursor: Bytes,
+    /// It is the last segment, and the device is synced and lacks no blob. After an export without a cursor, its
+    /// older segments are then needless.
+    pub is_complete: bool,
 }
 
 /// Where `create_from_archive` reads.
@@ -23,7 +26,7 @@ pub struct ArchiveSource {
     pub directory: String,
     /// The text that the user has written down.
     pub recovery_key: String,
-    /// Restore although a segment is missing. Its blobs are then reported as lost.
+    /// Restore although a segment is missing or unreadable. Its blobs are then reported as lost.
     #[uniffi(default = false)]
     pub allows_missing: bool,
 }
@@ -63,6 +66,7 @@ impl From<sorrel_client::Segment> for ArchiveSegment {
             name: segment.name,
             data: segment.data,
             cursor: segment.cursor.0.into(),
+            is_complete: segment.is_complete,
         }
     }
 }

@@ -81,6 +81,11 @@ impl Completeness {
         stored.evidence = stored.evidence.min(Evidence::LastEpoch);
     }
 
+    /// Returns whether [`Self::report_lost_history`] has told the app of a loss.
+    pub fn has_lost_history(&self) -> bool {
+        self.stored.lost_history.is_some()
+    }
+
     /// Tells the app that blobs from before the end of `epoch` may be missing. Later devices inherit that.
     pub fn report_lost_history(
         &mut self,

@@ -86,6 +86,8 @@ pub struct Device<S> {
     refresh: Refresh,
     /// A commit of this process has found the entries at [`FORMAT_VERSION`].
     is_migrated: bool,
+    /// A commit of this process has been `synced`, so this storage is no undetected backup.
+    was_synced: bool,
     relay_tag: RelayTag,
     requests: AppRequests,
     syncs: Syncs,
@@ -310,6 +312,7 @@ impl<S: Storage> Device<S> {
         }
         let (sync_state, events, is_migrated) = result?;
         self.is_migrated = is_migrated;
+        self.was_synced |= matches!(sync_state, SyncState::Synced { .. });
         let is_drained = sync_state != SyncState::Draining;
         if is_drained {
             self.reconnect_backoff = Backoff::default();
@@ -418,6 +421,7 @@ impl<S: Storage> Device<S> {
         Ok(Self {
             refresh: Refresh::None,
             is_migrated: false,
+            was_synced: false,
             relay_tag: derive_relay_tag(&runtime.relay_identity_key),
             requests: AppRequests::default(),
             syncs: Syncs::default(),

@@ -1,15 +1,21 @@
 //! The archive from which a recovery key restores a group that has lost all its devices.
 
+#[cfg(not(target_family = "wasm"))]
+mod directory;
+
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use sorrel_net::RelayUrl;
 use sorrel_sync::{
-    ArchiveCheck, ArchiveCursor, ArchiveKey, ArchiveRestore, DeviceConfig, DeviceError,
-    RecoveryKey, Segment, StorageError,
+    ArchiveCheck, ArchiveCursor, ArchiveError, ArchiveKey, ArchiveRestore, DeviceConfig,
+    DeviceError, RecoveryKey, Segment, StorageError,
 };
 
+#[cfg(not(target_family = "wasm"))]
+pub use self::directory::{CURSOR_EXTENSION, read_archive_cursors};
 use super::startup::build_storage_creator;
 use super::{Client, ClientOptions};
 use crate::{ClientError, StorageOptions};
@@ -22,7 +28,7 @@ pub struct Archive {
     pub segment_names: Vec<String>,
     /// Returns the bytes of a segment. It is called twice for each, on the client's thread.
     pub read_segment: SegmentReader,
-    /// Restore it although a segment is missing. Its blobs are then reported as lost.
+    /// Restore it although a segment is missing or unreadable. Its blobs are then reported as lost.
     pub allows_missing: bool,
 }
 
@@ -35,51 +41,39 @@ pub fn generate_recovery_key() -> RecoveryKey {
 }
 
 impl Archive {
-    /// Lists the segments in `directory`, oldest first.
-    #[cfg(not(target_family = "wasm"))]
-    pub fn from_directory(directory: impl AsRef<Path>, key: RecoveryKey) -> io::Result<Self> {
-        use std::io::Read;
-
-        let (directory, mut files) = (directory.as_ref().to_owned(), Vec::new());
-        for entry in std::fs::read_dir(&directory)? {
-            let entry = entry?;
-            let path = entry.path();
-            if path.extension().is_some_and(|extension| extension == sorrel_sync::SEGMENT_EXTENSION)
-                && let Ok(name) = entry.file_name().into_string()
-                // macOS leaves `._NAME` files on some drives.
-                && !name.starts_with('.')
-            {
-                files.push((entry.metadata()?.modified().ok(), name));
+    /// Reads every segment, and lists the names of those that are missing or unreadable. It fails if there is one,
+    /// unless `allows_missing`, and if no segment is readable.
+    pub fn list_missing_segments(&self) -> Result<BTreeSet<String>, ClientError> {
+        let (mut check, mut names) = (ArchiveCheck::default(), BTreeSet::new());
+        let mut first_error = None;
+        for name in &self.segment_names {
+            if let Err(error) = self.check_segment(name, &mut check) {
+                if !self.allows_missing {
+                    return Err(error);
+                }
+                names.insert(name.clone());
+                first_error.get_or_insert(error);
             }
         }
-        files.sort();
-        let read_segment = move |name: &str| {
-            let (file, mut data) = (std::fs::File::open(directory.join(name))?, Vec::new());
-            file.take(sorrel_sync::MAX_SEGMENT_BYTES as u64 + 1)
-                .read_to_end(&mut data)?;
-            Ok(data)
-        };
-        Ok(Self {
-            key,
-            segment_names: files.into_iter().map(|(_, name)| name).collect(),
-            read_segment: Arc::new(read_segment),
-            allows_missing: false,
-        })
+        names.extend(check.list_missing_segments());
+        match check.finish(self.allows_missing) {
+            Ok(()) => Ok(names),
+            Err(error) => Err(first_error.unwrap_or_else(|| DeviceError::from(error).into())),
+        }
     }
 
-    fn check_segments(&self) -> Result<(), ClientError> {
-        let mut check = ArchiveCheck::default();
-        for name in &self.segment_names {
-            let describe = |cause: String| ClientError::UnreadableSegment {
-                name: name.clone(),
-                cause,
-            };
-            let data = (self.read_segment)(name).map_err(|error| describe(error.to_string()))?;
-            (check.add_segment(&self.key, data)).map_err(|error| describe(error.to_string()))?;
-        }
-        Ok(check
-            .finish(self.allows_missing)
-            .map_err(DeviceError::from)?)
+    fn check_segment(&self, name: &str, check: &mut ArchiveCheck) -> Result<(), ClientError> {
+        let name = name.to_owned();
+        let cause = match (self.read_segment)(&name).map(|data| check.add_segment(&self.key, data))
+        {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(DeviceError::from(ArchiveError::MissingSegment { name }).into());
+            }
+            Err(error) => error.to_string(),
+        };
+        Err(ClientError::UnreadableSegment { name, cause })
     }
 }
 
@@ -97,15 +91,24 @@ impl Client {
         archive: Archive,
     ) -> Result<Self, ClientError> {
         let create_storage = build_storage_creator(directory.as_ref(), relay_url);
-        let archive = Arc::new(archive);
-        let checked_archive = Arc::clone(&archive);
+        // The segments, and the names of the missing ones.
+        let source = Arc::new((archive, OnceLock::new()));
+        let checked_source = Arc::clone(&source);
         let open_storage = move |options: &StorageOptions| {
-            checked_archive.check_segments()?;
+            let (archive, missing_names) = &*checked_source;
+            let names = archive.list_missing_segments()?;
+            missing_names.get_or_init(|| names);
             create_storage(options)
         };
         let restore_device = move |storage, runtime, now| {
             let mut restore = ArchiveRestore::start(storage, config, runtime, now)?;
-            for name in &archive.segment_names {
+            let (archive, missing_names) = &*source;
+            let is_present = |name: &&String| {
+                !missing_names
+                    .get()
+                    .is_some_and(|names| names.contains(*name))
+            };
+            for name in archive.segment_names.iter().filter(is_present) {
                 let data = (archive.read_segment)(name)
                     .map_err(|error| StorageError::Backend(error.into()))?;
                 restore.import_segment(&archive.key, data)?;
@@ -118,7 +121,8 @@ impl Client {
     /// Returns the next segment of the archive for `key`, or `None` if `after` covers everything. Store the
     /// segment, then its cursor, and call again. Without `after`, the segments have all that this device has.
     ///
-    /// Export before you [prune](Self::prune), since pruned blobs are left out.
+    /// Export before you [prune](Self::prune), since pruned blobs are left out. So is an own deletion until it is
+    /// sent. Remove older segments only after one that [`is_complete`](Segment::is_complete).
     pub async fn export_archive(
         &self,
         key: &ArchiveKey,

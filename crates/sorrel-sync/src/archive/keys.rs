@@ -29,7 +29,7 @@ const ARCHIVE_KEY_PREFIX: u8 = 2;
 
 /// The 256 random bits that read an archive. The user writes them down, and no device stores them.
 ///
-/// Its text is 14 groups of 4 characters. Parsing ignores whitespace, hyphens and letter case.
+/// Its text is 14 groups of 4 characters. Parsing ignores whitespace, dashes and letter case.
 #[derive(Clone)]
 pub struct RecoveryKey(Secret);
 
@@ -179,7 +179,7 @@ fn encode_key(prefix: u8, key: &[u8]) -> Zeroizing<String> {
 fn decode_key(text: &str) -> Option<Zeroizing<Vec<u8>>> {
     let text = Zeroizing::new(
         clean_pasted_text(text)
-            .replace('-', "")
+            .replace(is_dash, "")
             .to_ascii_uppercase(),
     );
     let mut bytes = Zeroizing::new(BASE32_NOPAD_VISUAL.decode(text.as_bytes()).ok()?);
@@ -189,6 +189,11 @@ fn decode_key(text: &str) -> Option<Zeroizing<Vec<u8>>> {
     let length = content.len();
     bytes.truncate(length);
     Some(bytes)
+}
+
+/// Word processors replace a hyphen with one of the others.
+fn is_dash(character: char) -> bool {
+    matches!(character, '-' | '\u{2010}'..='\u{2015}' | '\u{2212}')
 }
 
 fn compute_checksum(prefix: u8, key: &[u8]) -> [u8; CHECKSUM_BYTES] {

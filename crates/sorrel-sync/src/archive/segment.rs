@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = version (1) || encapsulated key (1,120) || nonce (12) || encrypted (CBOR || zeros) || tag (16)
-//! cursor  = version (1) || segment ID (16) || nonce (12) || encrypted CBOR || tag (16)
+//! cursor  = version (1) || segment ID (16) || nonce (12) || encrypted (CBOR || zeros) || tag (16)
 //! ```
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use crate::base::encoding::{Encoding, Tagged, positional};
 use crate::base::error::ArchiveError;
 use crate::base::identity::{DeviceId, PublicIdentity};
 use crate::base::record::RecordId;
+use crate::history::AuthorSeqs;
 
 /// Largest [`Segment::data`].
 pub const MAX_SEGMENT_BYTES: usize = 32 << 20;
@@ -41,6 +42,10 @@ pub struct Segment {
     pub data: Bytes,
     /// Store it once `data` is stored, and pass it to the next export.
     pub cursor: ArchiveCursor,
+    /// It is the last segment, and the device lacks no blob that is not deleted. If this export began without a
+    /// cursor, the device's older segments are then needless. It is false unless the device has been `synced`
+    /// since it was opened, and always on a restored backup.
+    pub is_complete: bool,
 }
 
 /// Says which records are exported. It is encrypted, so it may be stored beside the segments.
@@ -68,6 +73,9 @@ pub(crate) struct SegmentContent {
     /// Each is encoded like a transfer.
     #[n(6)]
     pub messages: Vec<ByteVec>,
+    /// The last record of each author that the exporter knew to be pruned or lost. `None` from release 0.4.0.
+    #[cbor(n(7), with = "positional")]
+    pub pruned_seqs: Option<AuthorSeqs>,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -78,9 +86,15 @@ pub(crate) struct CursorContent {
     /// The exported deletions that have taken effect, and are not in their streams.
     #[cbor(n(1), with = "positional")]
     pub deletion_ids: Vec<RecordId>,
-    /// The first ID of the exporting device.
+    /// The ID that the exporting device had. Release 0.4.0 has written its first ID.
     #[cbor(n(2), with = "positional")]
     pub exporter_id: Option<DeviceId>,
+    /// The exporter's own deletions that `heads` have passed, and that were not `sent`.
+    #[cbor(n(3), with = "positional")]
+    pub unsent_ids: Option<Vec<RecordId>>,
+    /// The records of release 0.1.0 whose blobs may still arrive, although `heads` have passed them.
+    #[n(4)]
+    pub unproven_count: Option<u64>,
 }
 
 impl SegmentContent {
@@ -89,10 +103,8 @@ impl SegmentContent {
         key: &ArchiveKey,
         rng: &mut impl CryptoRng,
     ) -> Result<Bytes, ArchiveError> {
-        let mut plaintext = Tagged::encode(&self);
+        let plaintext = pad_plaintext(Tagged::encode(&self));
         drop(self);
-        let unit_bytes = (plaintext.len().next_power_of_two() / 32).max(MIN_PADDING_UNIT_BYTES);
-        plaintext.resize(plaintext.len().next_multiple_of(unit_bytes), 0);
         let (segment_key, encapsulated_key) = key.encapsulate_key(rng)?;
         Ok(seal_bytes(&segment_key, &encapsulated_key, &plaintext, rng).into())
     }
@@ -116,6 +128,11 @@ impl ArchiveCursor {
         self.get_segment_id().map(format_segment_name)
     }
 
+    /// Returns whether it is intact, and was exported with `key`.
+    pub fn is_readable(&self, key: &ArchiveKey) -> bool {
+        self.open(key).is_ok()
+    }
+
     pub(super) fn get_segment_id(&self) -> Option<SegmentId> {
         self.0.get(1..)?.first_chunk().copied()
     }
@@ -129,7 +146,7 @@ impl ArchiveCursor {
         Self(seal_bytes(
             &key.derive_cursor_key(),
             &id,
-            &Tagged::encode(content),
+            &pad_plaintext(Tagged::encode(content)),
             rng,
         ))
     }
@@ -144,6 +161,12 @@ impl ArchiveCursor {
 
 pub(super) fn format_segment_name(id: SegmentId) -> String {
     format!("{}.{SEGMENT_EXTENSION}", HEXLOWER.encode(&id))
+}
+
+fn pad_plaintext(mut plaintext: Vec<u8>) -> Vec<u8> {
+    let unit_bytes = (plaintext.len().next_power_of_two() / 32).max(MIN_PADDING_UNIT_BYTES);
+    plaintext.resize(plaintext.len().next_multiple_of(unit_bytes), 0);
+    plaintext
 }
 
 /// The version and `header` are the associated data.

@@ -64,6 +64,12 @@ impl History {
         self.unproven.missing.contains(record)
     }
 
+    /// Counts such records.
+    pub fn count_awaited_unproven_blobs(&self) -> u64 {
+        let ranges = self.unproven.missing.0.values().flat_map(SeqSet::iter);
+        ranges.map(|seqs| seqs.end() - seqs.start() + 1).sum()
+    }
+
     /// Returns the last such record that may be on the path of the branch `id`, or 0.
     pub fn find_unproven_seq(&self, id: BranchId) -> u64 {
         let sets = (self.unproven.missing.0.iter()).filter(|(other, _)| other.author == id.author);
