@@ -150,11 +150,10 @@ const ALL_TABLES: &[Table] = {
         ListedRecord,
         DeletionQueue,
         QueuedRecord,
-        RepeatedBlob,
         SendKeyIndex,
         PackedRecords,
         FirstBlobIndex,
-        LaterRequest,
+        RequeuedRecord,
         QuarantinedDeletion,
     ]
 };
@@ -300,14 +299,12 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
 /// Like [`select_singleton_check`]. Returns `None` for a table without one encoded type.
 fn select_table_check(table: Table) -> Option<SampleCheck> {
     Some(match table {
-        Table::Payload | Table::Singleton | Table::QueuedRecord | Table::RepeatedBlob => {
+        Table::Payload | Table::Singleton | Table::QueuedRecord | Table::RequeuedRecord => {
             return None;
         }
         Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
-        Table::DeletionQueue | Table::LaterRequest => {
-            Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>
-        }
+        Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
         Table::QuarantinedDeletion => {
             Fixtures::assert_samples::<delivery::quarantine::QuarantinedDeletion>
         }
@@ -521,6 +518,29 @@ fn derives_version_4_salts_of_keyed_blobs() {
             ("after it", &directory_salt),
         ],
     );
+}
+
+#[test]
+fn derives_the_version_5_salt_of_a_keyed_replacement() {
+    let (mut relay, [entries, ..]) = load_stopped_group(3);
+    let mut founder = (relay.open_device(&SharedStorage::from_entries(entries))).unwrap();
+    relay.run_devices(&mut [&mut founder]);
+    let mut send = |key, replaces| {
+        let options = SendOptions {
+            replaces,
+            ..SendOptions::from_key(Some(key))
+        };
+        (founder.device.send_with_options("blob".into(), &options))
+            .unwrap()
+            .id
+    };
+    let replaced_ids = vec![send("second", Vec::new()), send("first", Vec::new())];
+    let key = Key::new(Table::Record).with_record(send("new", replaced_ids));
+    founder.commit();
+
+    let record: StoredRecord = codec::decode(&list_entries(&founder)[&*key]).unwrap();
+    let salt = record.payload_salt.unwrap();
+    Fixtures::new("device-entries", 5).assert_vectors("replacement-salt.txt", &[("salt", &salt)]);
 }
 
 /// The original signs with the directory's salts, and its backup with those of version 3 and aliases.

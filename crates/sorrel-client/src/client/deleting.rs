@@ -20,6 +20,10 @@ impl Client {
     /// [`Self::wait_until_sent`].
     pub async fn wait_until_deleted(&self) -> Result<(), ClientError> {
         self.wait_for_earlier_writes().await;
+        self.limit_time(self.wait_for_deletions()).await
+    }
+
+    async fn wait_for_deletions(&self) -> Result<(), ClientError> {
         loop {
             let (last_id, has_unsigned) =
                 (self.read_device(|device| Ok(device.find_last_own_blob()?))).await?;
@@ -31,6 +35,11 @@ impl Client {
             }
             // It reports why a deletion cannot be signed.
             self.call_device(|device| device.delete_blobs(&[])).await?;
+            // A device that recovers from relay data loss signs none.
+            self.check_after_each_commit(move |device| {
+                Ok(device.find_last_own_blob()? != (last_id, true))
+            })
+            .await?;
         }
     }
 }

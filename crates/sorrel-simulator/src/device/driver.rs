@@ -148,19 +148,23 @@ impl Simulation {
 
     fn record_deletions(&mut self, process_id: ProcessId) {
         for id in self.get_process(process_id).device.take_signed_deletions() {
-            let result = self.oracle.record_deletion(process_id.device, id);
-            if let Ok(deletion) = result {
-                let (seq, blobs) = (
-                    id.position.seq,
-                    self.oracle.get_blob(deletion).listed_blobs.clone(),
-                );
-                self.log(
-                    "op",
-                    format_args!("{process_id} signs {deletion:?} seq={seq} blobs={blobs:?}"),
-                );
-            }
-            self.enforce(result);
+            self.record_deletion(process_id.device, id);
         }
+    }
+
+    pub(super) fn record_deletion(&mut self, device: DeviceHandle, id: sorrel_sync::RecordId) {
+        let result = self.oracle.record_deletion(device, id);
+        if let Ok(deletion) = result {
+            let (seq, blobs) = (
+                id.position.seq,
+                self.oracle.get_blob(deletion).listed_blobs.clone(),
+            );
+            self.log(
+                "op",
+                format_args!("{device:?} signs {deletion:?} seq={seq} blobs={blobs:?}"),
+            );
+        }
+        self.enforce(result);
     }
 
     fn commit_transaction(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {

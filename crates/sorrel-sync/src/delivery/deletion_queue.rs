@@ -1,8 +1,7 @@
 //! The blobs that the app has deleted or replaced, until a signed deletion lists them.
 //!
 //! A deletion is signed only once every own blob from before its call is `sent`. A member that erases a blob
-//! therefore gets its replacement, whatever happens to this device. An app ignores a `Duplicate`, so a blob that may
-//! be one replaces nothing.
+//! therefore gets its replacement, whatever happens to this device.
 
 use std::collections::VecDeque;
 
@@ -11,10 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::base::encoding::{Tagged, positional};
-use crate::base::identity::DeviceId;
 use crate::base::record::{BlobId, RecordId};
 use crate::base::storage::StorageResult;
-use crate::history::{History, MAX_LISTED_RECORDS, StoredRecord};
+use crate::history::{MAX_LISTED_RECORDS, StoredRecord};
 
 /// Replaced blobs wait until they have this size or fill a deletion, because each deletion costs a cell per member.
 const MAX_WAITING_BYTES: usize = 1024 * 1024;
@@ -46,29 +44,7 @@ pub(crate) struct QueuedRecord {
     pub id: RecordId,
     /// The last own blob at the time of the call.
     pub last_own_id: Option<BlobId>,
-    pub cause: DeletionCause,
-}
-
-/// The call that has queued a record. Version 4 has stored the first two variants as a `bool`.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum DeletionCause {
-    Deletion,
-    Replacement,
-    /// A replacement by the `blob_count` own blobs through `last_own_id`, which have an idempotency key.
-    KeyedReplacement {
-        blob_count: u64,
-    },
-}
-
-/// What [`DeletionQueue::pop_records`] must know about the own blobs.
-pub(crate) struct OwnBlobs<'a> {
-    pub history: &'a History,
-    /// Whether all own blobs through one are `sent`.
-    pub is_sent: &'a dyn Fn(BlobId) -> bool,
-    /// The IDs of this directory and of its copies. Empty if it has had no copy.
-    pub directory_ids: Vec<DeviceId>,
-    /// The device has drained its mailboxes, knows the heads and awaits no blob.
-    pub is_complete: bool,
+    pub is_replacement: bool,
 }
 
 impl DeletionQueue {
@@ -85,23 +61,19 @@ impl DeletionQueue {
         self.stored.waiting_index - self.stored.first_index
     }
 
-    /// Queues a blob of `payload_bytes`. If it is queued already, `record` may only take the place of a first request
-    /// that is discarded. Apps repeat their replacements with every send, so those are stored only if `has_copy`.
+    /// Queues a blob of `payload_bytes`, unless it is queued already. A deletion supersedes a waiting replacement,
+    /// whose content apps and archives may keep.
     pub fn push_record(
         &mut self,
         record: QueuedRecord,
         payload_bytes: usize,
-        has_copy: bool,
         database: &mut Database,
     ) -> StorageResult {
-        let marker_key = Key::new(Table::QueuedRecord).with_record(record.id);
+        let [mut marker_key, requeued_key] = get_marker_keys(record.id);
+        if !record.is_replacement && database.get::<()>(marker_key)?.is_some() {
+            marker_key = requeued_key;
+        }
         if database.get::<()>(marker_key)?.is_some() {
-            let later_key = Key::new(Table::LaterRequest).with_record(record.id);
-            let later: Option<QueuedRecord> = database.get(later_key)?;
-            let is_deletion = |record: QueuedRecord| record.cause == DeletionCause::Deletion;
-            if (has_copy || is_deletion(record)) && !later.is_some_and(is_deletion) {
-                database.put(later_key, &record)?;
-            }
             return Ok(());
         }
         let stored = &mut *self.stored;
@@ -121,11 +93,11 @@ impl DeletionQueue {
         (self.stored.waiting_index, self.stored.waiting_bytes) = (self.stored.end_index, 0);
     }
 
-    /// Removes the records of the next deletion, if the own blobs through each one's call are `sent`.
+    /// Removes the records of the next deletion, if the own blobs through each one's call satisfy `is_sent`.
     /// Returns those that are not erased yet, and whether they were replaced.
     pub fn pop_records(
         &mut self,
-        own_blobs: &OwnBlobs,
+        is_sent: impl Fn(BlobId) -> bool,
         database: &mut Database,
     ) -> StorageResult<Option<(Vec<StoredRecord>, bool)>> {
         let first_index = self.stored.first_index;
@@ -133,37 +105,30 @@ impl DeletionQueue {
         if first_index == end_index {
             return Ok(None);
         }
-        let is_sent = |record: &QueuedRecord| record.last_own_id.is_none_or(own_blobs.is_sent);
-        if !is_sent(&database.get_required(get_key(end_index - 1))?) {
+        let last: QueuedRecord = database.get_required(get_key(end_index - 1))?;
+        if !last.last_own_id.is_none_or(is_sent) {
             return Ok(None);
         }
         let (mut records, mut is_replacement) = (Vec::new(), None);
         for index in first_index..end_index {
             let queued: QueuedRecord = database.get_required(get_key(index))?;
-            let is_replaced = queued.cause != DeletionCause::Deletion;
-            let is_repetition = own_blobs.check_repetition(&queued, database)?;
-            // A request that has taken the place of a discarded one is older than those before it.
-            let Some(is_repetition) = is_repetition.filter(|_| is_sent(&queued)) else {
+            if *is_replacement.get_or_insert(queued.is_replacement) != queued.is_replacement {
                 break;
-            };
-            if *is_replacement.get_or_insert(is_replaced) != is_replaced {
-                break;
-            }
-            let later_key = Key::new(Table::LaterRequest).with_record(queued.id);
-            let later: Option<QueuedRecord> = database.get(later_key)?;
-            if later.is_some() {
-                database.delete(later_key)?;
             }
             database.delete(get_key(index))?;
-            database.delete(Key::new(Table::QueuedRecord).with_record(queued.id))?;
             self.stored.first_index += 1;
-            if !is_repetition {
-                let record = StoredRecord::load_applied(queued.id, database)?;
-                records.extend((!record.is_erased()).then_some(record));
-            } else if let Some(later) = later {
-                self.push_record(later, 0, true, database)?;
-                self.make_due();
+            let [marker_key, requeued_key] = get_marker_keys(queued.id);
+            if database.get::<()>(requeued_key)?.is_some() {
+                // Its second entry follows.
+                database.delete(requeued_key)?;
+                if queued.is_replacement {
+                    continue;
+                }
+            } else {
+                database.delete(marker_key)?;
             }
+            let record = StoredRecord::load_applied(queued.id, database)?;
+            records.extend((!record.is_erased()).then_some(record));
         }
         Ok(is_replacement.map(|is_replacement| (records, is_replacement)))
     }
@@ -185,29 +150,8 @@ impl DeletionQueue {
     }
 }
 
-impl OwnBlobs<'_> {
-    /// Returns whether a member may mark a replacement of `record` as a `Duplicate`, or `None` until that is known.
-    fn check_repetition(
-        &self,
-        record: &QueuedRecord,
-        database: &mut Database,
-    ) -> StorageResult<Option<bool>> {
-        let (DeletionCause::KeyedReplacement { blob_count }, Some(last_id), [_, ..]) =
-            (record.cause, record.last_own_id, &self.directory_ids[..])
-        else {
-            return Ok(Some(false));
-        };
-        if !self.is_complete {
-            return Ok(None);
-        }
-        for seq in last_id.seq + 1 - blob_count..=last_id.seq {
-            let id = BlobId { seq, ..last_id };
-            if (self.history).may_be_repetition(id, &self.directory_ids, database)? {
-                return Ok(Some(true));
-            }
-        }
-        Ok(Some(false))
-    }
+fn get_marker_keys(id: RecordId) -> [Key; 2] {
+    [Table::QueuedRecord, Table::RequeuedRecord].map(|table| Key::new(table).with_record(id))
 }
 
 fn get_key(index: u64) -> Key {

@@ -53,7 +53,7 @@ pub enum InboxContent {
         /// The app may have read and pruned it under release 0.1.0, which kept no proof of that.
         may_be_duplicate: bool,
     },
-    /// A restored or cloned sender has repeated the idempotency key and the bytes of an earlier blob.
+    /// A restored or cloned sender has repeated the idempotency key, the bytes and the `replaces` of an earlier blob.
     ///
     /// An app whose keys identify a change ignores it. An app whose keys are a counter, which a restore
     /// resets, treats it as a `Blob`.
