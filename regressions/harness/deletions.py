@@ -3,7 +3,7 @@
 import json
 from collections.abc import Sequence
 
-from .devices import Device, Session
+from .devices import Device, Session, sync_devices
 from .processes import SETUP_TIMEOUT_S
 
 
@@ -21,3 +21,11 @@ def request_deletion(session: Session, blob_ids: Sequence[str]) -> None:
 
 def list_deleted_ids(session: Session) -> set[str]:
     return {blob_id for event in session.list_events("deletion") for blob_id in event["ids"]}
+
+
+def prune_devices(devices: Sequence[Device]) -> None:
+    """Lets the acknowledgments arrive, and then each of `devices` prune and say so."""
+    sync_devices(devices, 3)
+    for device in devices:
+        device.prune_inbox()
+    sync_devices(devices)

@@ -7,7 +7,7 @@ import asyncio
 import os
 from datetime import timedelta
 
-from pycrdt import Doc, Text
+from pycrdt import Doc, Text, get_update, merge_updates
 from sorrel import Client, DeviceConfig, InboxContent, OutgoingBlob
 
 RELAY_URL = os.environ["SORREL_RELAY_URL"]
@@ -15,15 +15,15 @@ TIME_LIMIT = timedelta(seconds=60)
 
 
 class Replica:
-    """An app stores `cursor` and `blob_ids` in one transaction with the document."""
+    """An app stores `cursor` and `updates` in one transaction with the document."""
 
     def __init__(self, client: Client) -> None:
         self.client = client
         self.document: Doc[Text] = Doc()
         self.text = self.document.get("text", type=Text)
         self.cursor: str | None = None
-        # The blobs that the document contains, until a deletion lists them.
-        self.blob_ids: set[str] = set()
+        # The sent and received blobs by ID, until a deletion lists them.
+        self.updates: dict[str, bytes] = {}
 
     async def append_text(self, text: str) -> None:
         state = self.document.get_state()
@@ -31,7 +31,11 @@ class Replica:
         await self.send_update(self.document.get_update(state), replaces=[])
 
     async def send_snapshot(self) -> None:
-        await self.send_update(self.document.get_update(), replaces=list(self.blob_ids))
+        # The document omits an edit whose dependency has not arrived, so the snapshot adds those.
+        state = self.document.get_state()
+        remainders = [get_update(update, state) for update in self.updates.values()]
+        snapshot = merge_updates(self.document.get_update(), *remainders)
+        await self.send_update(snapshot, replaces=list(self.updates))
         # Otherwise replaced blobs wait until they number 256 or total 1 MiB.
         await self.client.delete_blobs([])
         await self.client.wait_until_deleted(TIME_LIMIT)
@@ -39,7 +43,7 @@ class Replica:
     async def send_update(self, update: bytes, replaces: list[str]) -> None:
         blob = OutgoingBlob(data=update, is_retained=True, replaces=replaces)
         [receipt] = await self.client.send_batch([blob])
-        self.blob_ids.add(receipt.id)
+        self.updates[receipt.id] = update
 
     async def sync_document(self) -> int:
         """Returns the number of updates that it has applied. Yjs accepts them in any order, and twice."""
@@ -53,10 +57,11 @@ class Replica:
                     content, InboxContent.BLOB | InboxContent.BACKFILL | InboxContent.DUPLICATE
                 ):
                     self.document.apply_update(content.data)
-                    self.blob_ids.add(content.id)
+                    self.updates[content.id] = content.data
                     update_count += 1
                 elif isinstance(content, InboxContent.DELETION):
-                    self.blob_ids.difference_update(content.ids)
+                    for blob_id in content.ids:
+                        self.updates.pop(blob_id, None)
             self.cursor = entries[-1].cursor
         await self.client.prune(self.cursor)
         return update_count
@@ -87,4 +92,5 @@ async def main() -> None:
         await replica.client.shutdown()
 
 
-asyncio.run(main())
+if __name__ == "__main__":
+    asyncio.run(main())

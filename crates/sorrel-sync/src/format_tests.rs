@@ -14,7 +14,7 @@ use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
 
 use crate::base::blob_index::IndexPage;
-use crate::base::database::{Database, FORMAT_VERSION, Singleton, Table};
+use crate::base::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
 use crate::base::encoding::{Encoding as _, Tagged};
 use crate::base::identity::Secret;
 use crate::base::identity::tests::create_identity;
@@ -150,6 +150,7 @@ const ALL_TABLES: &[Table] = {
         ListedRecord,
         DeletionQueue,
         QueuedRecord,
+        LateDuplicate,
         SendKeyIndex,
         PackedRecords,
         FirstBlobIndex,
@@ -304,6 +305,7 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         }
         Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
+        Table::LateDuplicate => Fixtures::assert_samples::<BlobId>,
         Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
         Table::QuarantinedDeletion => {
             Fixtures::assert_samples::<delivery::quarantine::QuarantinedDeletion>
@@ -538,7 +540,8 @@ fn derives_the_version_5_salt_of_a_keyed_replacement() {
     let key = Key::new(Table::Record).with_record(send("new", replaced_ids));
     founder.commit();
 
-    let record: StoredRecord = codec::decode(&list_entries(&founder)[&*key]).unwrap();
+    let entries = BTreeMap::from_iter(list_entries(&founder));
+    let record: StoredRecord = codec::decode(&entries[&*key]).unwrap();
     let salt = record.payload_salt.unwrap();
     Fixtures::new("device-entries", 5).assert_vectors("replacement-salt.txt", &[("salt", &salt)]);
 }

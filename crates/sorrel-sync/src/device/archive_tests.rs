@@ -44,6 +44,40 @@ fn restores_a_version_1_segment() {
     assert_eq!(inbox.len(), 2);
 }
 
+/// Release 0.4.0 has written these segments, after a prune. Two devices have replaced each other's versions of a
+/// note, and have deleted a message. The second segment has the last version, and the third its replacement.
+#[test]
+fn restores_the_replacements_of_release_0_4_0_only_with_their_new_blobs() {
+    let fixtures = Fixtures::for_superseded_version("archive", 1);
+    let read_file = |name: &str| fixtures.read_file(&format!("replacements/{name}"), Vec::new);
+    let key = String::from_utf8(read_file("recovery-key.txt"))
+        .unwrap()
+        .parse()
+        .unwrap();
+    let cases = [
+        (&[1, 2, 3][..], &["kept message", "version 4"][..]),
+        (&[3, 2, 1], &["kept message", "version 4"]),
+        (&[1], &["deleted message", "kept message", "version 1"]),
+        (&[1, 3], &["kept message", "version 1"]),
+    ];
+    for (numbers, expected_blobs) in cases {
+        let mut restore = start_restore(SharedStorage::default());
+        for number in numbers {
+            (restore.import_segment(&key, read_file(&format!("segment-{number}.bin")))).unwrap();
+        }
+
+        let inbox = restore.finish().unwrap().read_inbox(None, 99).unwrap();
+
+        let mut blobs = Vec::from_iter(inbox.into_iter().filter_map(|entry| match entry.content {
+            InboxContent::Blob { data, .. } => Some(data),
+            _ => None,
+        }));
+        blobs.sort();
+        assert_eq!(blobs, expected_blobs, "numbers={numbers:?}");
+    }
+    assert!(ArchiveCursor(read_file("cursor.bin")).is_readable(&key.derive_archive_key()));
+}
+
 #[test]
 fn parses_keys_as_people_type_them_and_rejects_typing_errors() {
     let key = create_recovery_key(1);
@@ -51,7 +85,7 @@ fn parses_keys_as_people_type_them_and_rejects_typing_errors() {
     let typed = format!("\u{feff} {}\r\n", text.to_lowercase().replace('-', " \n"));
 
     assert_eq!(typed.parse::<RecoveryKey>().unwrap().to_string(), text);
-    for text in [&typed, &archive_text] {
+    for text in [&typed, &text.replace('-', "\u{2013}"), &archive_text] {
         assert_eq!(
             text.parse::<ArchiveKey>().unwrap().to_string(),
             archive_text

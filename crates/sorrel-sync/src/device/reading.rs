@@ -15,7 +15,9 @@ use crate::base::time::Clock;
 use crate::changes::RequestedChange;
 use crate::completeness::WaitCause;
 use crate::device::components::Components;
-use crate::history::{Cursor, InboxEntry, PRUNED_ENTRY_BYTES, PruneStep, pack_old_hashes};
+use crate::history::{
+    Cursor, InboxEntry, PRUNED_ENTRY_BYTES, PruneStep, mark_late_duplicates, pack_old_hashes,
+};
 use crate::peers::holders::Holders;
 use crate::roster::Member;
 
@@ -94,10 +96,10 @@ impl<S: Storage> Device<S> {
     ) -> Result<Vec<InboxEntry>, DeviceError> {
         self.transact(|components, context| {
             let after = validate_cursor(after, components, &mut context.database)?;
-            Ok(components
-                .history
-                .get_inbox()
-                .read(&mut context.database, after, limit)?)
+            let database = &mut context.database;
+            let mut entries = (components.history.get_inbox()).read(database, after, limit)?;
+            mark_late_duplicates(&mut entries, database)?;
+            Ok(entries)
         })
     }
 

@@ -66,7 +66,7 @@ pub enum InboxContent {
         seq: u64,
         /// The blob.
         data: Bytes,
-        /// The earlier blob, which has had an entry or was sent from this storage.
+        /// The earlier blob, which has had an entry, was sent from this storage, or is deleted.
         first: BlobId,
     },
     /// Blobs that were deleted before the app read their entries. A `Deletion` lists each.
@@ -80,7 +80,7 @@ pub enum InboxContent {
     },
     /// The app of a member, or of this device, has deleted or replaced blobs. This device has erased them.
     ///
-    /// It takes a number of its sender. A restored device can get it out of order, and then once more.
+    /// It takes a number of its sender. One in a deferred or lost range can come out of order, and then once more.
     Deletion {
         /// The device that deleted them.
         sender: DeviceId,

@@ -107,6 +107,7 @@ macro_rules! assert_violation {
 
 mod deferrals;
 mod deletions;
+mod views;
 
 #[test]
 fn rejects_sent_before_the_relay_has_the_cells() {

@@ -93,7 +93,7 @@ fn opens_version_1_device_with_entries_in_every_table() {
         Table::Payload,
         Table::Inbox,
         Table::SendKey,
-        Table::FirstBlob,
+        Table::FirstBlobIndex,
         Table::Singleton,
         Table::Stream,
         Table::Epoch,

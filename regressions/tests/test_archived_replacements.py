@@ -1,0 +1,154 @@
+"""A restore has each exported blob, or a version that replaces it."""
+
+import os
+
+import pytest
+from harness.archives import Archive
+from harness.cluster import Cluster
+from harness.deletions import send_blob
+from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
+from harness.isolation import fill_volume, mount_volume
+from harness.processes import MIB, require, require_condition
+
+
+def send_version(device, data, *replaced_ids):
+    arguments = [f"--replaces={blob_id}" for blob_id in replaced_ids]
+    return send_blob(device, b"version " + data, "--retain", *arguments)
+
+
+def assert_has_version(inbox):
+    versions = [blob for blob in decode_blobs(inbox) if blob.startswith(b"version")]
+    assert versions, [event["event"] for event in inbox]
+
+
+@pytest.mark.parametrize("deletes_at_once", [False, True])
+def test_interrupted_export_keeps_a_version(root, has_trigger, deletes_at_once):
+    """Bug 30.1. With `deletes_at_once`, the first new segment deletes version 1 in its stream."""
+    cluster = Cluster(root).start_all()
+    [phone], archive = create_group(cluster, "phone"), Archive(cluster)
+    first_id = send_version(phone, b"1")
+    archive.run_export(phone)
+    second_id = send_version(phone, b"2", first_id)
+    if deletes_at_once:
+        phone.run_command("delete")
+    phone.send_blobs([bytes([index]) * MIB for index in range(5)])
+    send_version(phone, b"3", second_id)
+    phone.run_command("delete")
+
+    archive.run_export(phone)
+    paths = archive.list_segments()
+    require(len(paths) == 3, f"segment_count={len(paths)}")
+    if has_trigger:
+        # The phone is lost before its last segment and that cursor have reached the drive.
+        for path in [paths[-1], *archive.directory.glob("*.sorrel-cursor")]:
+            path.unlink()
+
+    assert_has_version(archive.restore_inbox())
+
+
+def test_export_to_a_full_drive_keeps_a_version(root, has_trigger):
+    """Bug 30.1. The drive fills after the first segment of an export."""
+    cluster = Cluster(root).start_all()
+    (phone, _), archive = create_group(cluster, "phone laptop"), Archive(cluster)
+    mount_volume(archive.directory, "64M")
+    first_id = send_version(phone, b"1")
+    archive.run_export(phone)
+    second_id = send_version(phone, b"2", first_id)
+    phone.send_blobs([os.urandom(MIB) for _ in range(9)])
+    send_version(phone, b"3", second_id)
+    phone.run_command("delete", "--timeout=240s")
+    if has_trigger:
+        fill_volume(archive.directory, 6 * MIB)
+
+    result = archive.run_export(phone, check=False)
+
+    require(bool(result.returncode) == has_trigger, f"export: {result.stderr}")
+    assert_has_version(archive.restore_inbox())
+
+
+def test_export_of_a_waiting_device_keeps_a_version(root, has_trigger):
+    """Bug 30.1."""
+    cluster = Cluster(root).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="2s")
+    archive = Archive(cluster)
+    first_id = send_version(phone, b"1")
+    laptop.receive_synced_inbox()
+    archive.run_export(laptop)
+    second_id = send_version(phone, b"2", first_id)
+    laptop.receive_synced_inbox()
+
+    send_version(phone, b"3" + bytes(100_000), second_id)
+    require_condition(lambda: cluster.get_metric("node-0", "cells") >= 200, "no copies are stored")
+    with Session(phone), Session(tablet):
+        require_condition(lambda: cluster.get_metric("node-0", "cells") < 50, "none are evicted")
+    phone.run_command("delete")
+
+    # The laptop's copy of version 3 is evicted, and both holders are lost.
+    require(not laptop.receive_inbox(3)[0], "the laptop has version 3")
+    if has_trigger:
+        archive.run_export(laptop)
+
+    assert_has_version(archive.restore_inbox())
+
+
+def test_archive_that_began_after_a_prune_restores_only_the_last_version(root, has_trigger):
+    """The pruned history precedes each replacement, and cannot hide its new blob."""
+    cluster = Cluster(root).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    archive = Archive(cluster)
+    for device in devices:
+        device.send_blobs(create_notes(3))
+    sync_devices(devices, 3)
+    for device in devices if has_trigger else []:
+        device.prune_inbox()
+    first_id = send_version(phone, b"1")
+    archive.run_export(phone)
+    laptop.receive_synced_inbox()
+    send_version(laptop, b"2", first_id)
+    laptop.run_command("delete")
+    phone.receive_synced_inbox()
+
+    archive.run_export(phone)
+
+    blobs = decode_blobs(archive.restore_inbox())
+    assert [blob for blob in blobs if blob.startswith(b"version")] == [b"version 2"]
+
+
+def test_refused_deletion_of_a_removed_device_erases_no_archived_note(root, has_trigger):
+    """Bug 30.4. The tablet is offline at its removal, and its app exports regularly."""
+    cluster = Cluster(root).start_all()
+    phone, laptop, tablet = devices = create_group(cluster, "phone laptop tablet")
+    archive, notes = Archive(cluster), create_notes(3)
+    blob_ids = [send_blob(phone, note) for note in notes]
+    sync_devices(devices, 2)
+    archive.run_export(phone)
+    phone.remove_device(tablet.get_id())
+
+    deletion = tablet.run_command("delete", "--timeout=240s", *blob_ids, check=False)
+    require(deletion.returncode == 1, "the deletion of a removed device has succeeded")
+    if has_trigger:
+        archive.run_export(tablet, check=False)
+
+    require(decode_blobs(laptop.receive_synced_inbox()) == notes, "a member has erased a note")
+    inbox = archive.restore_inbox()
+    assert decode_blobs(inbox) == notes, [event["event"] for event in inbox]
+
+
+def test_deletion_enters_the_archive_once_it_is_sent(root, has_trigger):
+    """The first export has the later blob, and passes the unsent deletion."""
+    cluster = Cluster(root).start_all()
+    (phone, _), archive = create_group(cluster, "phone laptop"), Archive(cluster)
+    blob_id = send_blob(phone, b"deleted")
+    archive.run_export(phone)
+    cluster.stop_processes(*cluster.gateways)
+    phone.run_command("delete", "--timeout=1s", blob_id, check=False)
+    phone.run_command("send", "--timeout=1s", data=b"later", check=False)
+    if has_trigger:
+        archive.run_export(phone)
+    cluster.start_processes(*cluster.gateways)
+    phone.run_command("delete", "--timeout=240s")
+
+    archive.run_export(phone)
+
+    inbox = archive.restore_inbox()
+    assert [event["event"] for event in inbox] == ["erased", "deletion", "blob", "lost"]

@@ -1,0 +1,77 @@
+"""The exports of a device that has been restored from a backup, or that lacks blobs."""
+
+import asyncio
+
+import pytest
+from harness.archives import Archive
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
+from harness.processes import require
+
+
+async def export_with_cursor(device, archive, cursor):
+    """Returns the last cursor, which the app stores beside the segments."""
+    import sorrel
+
+    archive.directory.mkdir(exist_ok=True)
+    key = sorrel.derive_archive_key(archive.key_path.read_text())
+    client = await sorrel.Client.open(str(device.directory), sorrel.ClientOptions(is_online=False))
+    while segment := await client.export_archive(key, cursor):
+        (archive.directory / segment.name).write_bytes(segment.data)
+        cursor = segment.cursor
+    await client.shutdown()
+    return cursor
+
+
+def test_cursor_of_the_original_covers_no_blob_that_it_has_lacked(root, has_trigger):
+    """Bug 30.8."""
+    cluster = Cluster(root).start_all()
+    phone, tablet = devices = create_group(cluster, "phone tablet")
+    archive, history = Archive(cluster), create_notes(3)
+    phone.send_blobs(history)
+    sync_devices(devices, 3)
+    phone.prune_inbox()
+
+    # The tablet is dormant, so the laptop defers the history.
+    laptop = phone.add_device("laptop")
+    backup = laptop.copy_directory("backup")
+    phone.send_blobs([b"later"])
+    with Session(phone):
+        require(decode_blobs(laptop.receive_synced_inbox()) == [b"later"], "nothing is deferred")
+    cursor = asyncio.run(export_with_cursor(laptop, archive, None))
+
+    with Session(phone), Session(tablet):
+        blobs = decode_blobs(backup.receive_synced_inbox())
+    require(sorted(blobs) == sorted([*history, b"later"]), f"the backup has blobs={blobs}")
+    asyncio.run(export_with_cursor(backup, archive, cursor if has_trigger else None))
+
+    assert decode_blobs(archive.restore_inbox()) == [*history, b"later"]
+
+
+@pytest.mark.parametrize("case", ["restored alone", "restored with a peer", "pruned"])
+def test_full_export_says_whether_older_segments_are_needless(root, has_trigger, case):
+    """Bug 30.5."""
+    cluster = Cluster(root).start_all()
+    devices = create_group(cluster, "phone" if case == "restored alone" else "phone tablet")
+    exporter, archive = devices[0], Archive(cluster)
+    blobs = [b"before the backup", b"after the backup"]
+    exporter.send_blobs(blobs[:1])
+    backup = exporter.copy_directory("backup")
+    exporter.send_blobs(blobs[1:])
+    archive.run_export(exporter)
+    if has_trigger and case == "pruned":
+        sync_devices(devices[::-1], 3)
+        exporter.prune_inbox()
+    elif has_trigger:
+        # The phone is destroyed, and its peer is dormant.
+        backup.run_recv(3)
+        backup.remove_device(exporter.get_id(), "--force")
+        exporter = backup
+    older_paths = archive.list_segments()
+
+    result = archive.run_export(exporter, "--full")
+
+    assert ("keep the older segments" in result.stderr) != ("is_complete=true" in result.stdout)
+    for path in older_paths if "is_complete=true" in result.stdout else []:
+        path.unlink()
+    assert decode_blobs(archive.restore_inbox()) == blobs
