@@ -21,4 +21,4 @@ the kept IDs again in its next snapshot.
 **No algorithm.** A clone may sign the first blob, upload it to one member, and stop before it is `sent`. A copy that no status or acknowledgment has told of that record cannot
 distinguish this from a fresh key. It replaces what its app has named. The `Duplicate` entry still has the bytes.
 
-**Test.** `deletions::repeated_send_of_a_copy_replaces_nothing` and `later_call_deletes_a_blob_that_a_repeated_send_has_named`.
+**Superseded.** This fix caused bugs 46.2 to 46.6, and the first option has replaced it. See [30.2](bug-30.2-replacement-is-a-duplicate.md).

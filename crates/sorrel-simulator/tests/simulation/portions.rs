@@ -45,7 +45,7 @@ fn receives_a_backlog_in_portions_with_at_most_four_downloads() {
         let blobs = send_backlog(&mut simulation, author, blob_bytes);
         // A cell that was acked without being stored would be a loss.
         simulation.destroy(author);
-        let cell_count = simulation.count_stored_cells(laptop).data_cells as u64;
+        let cell_count = simulation.count_stored_cells(laptop).data_cells;
 
         let received_count = run_pruning_app(&mut simulation, laptop);
 
