@@ -38,3 +38,21 @@ branch with their numbers was silent (`reports_the_loss_of_a_fork_with_a_backfil
 ## Checks
 
 The oracle's exemption is deleted, and `oracle/deferrals.rs` has the new rules, each with a test that makes it fail. 1,500 `lifecycle` and 800 `relay-wipe` schedules passed in the first sweep.
+
+## Beside members that sleep for good
+
+Every round of a schedule ended with all members online, so no check saw a wait that only a dormant member ends ([31.1](../bugs/bug-31.1-new-phone-lacks-notes-of-dormant-author.md), [31.2](../bugs/bug-31.2-second-replacement-hides-notes.md), [31.7](../bugs/bug-31.7-pruned-history-blocks-synced.md)).
+Half of the schedules with roster changes now end with a phase in which members fall asleep, while the others send, prune, add devices and replace them without force. After each step every online member must be `synced`, with every `sent` blob that another holds.
+
+**Invariant.** A record precedes a device only if a member has pruned it, or has skipped it before it could have been uploaded for that device. That is no proof of possession, and no holder rule uses it.
+
+| Option for passing the proof on | Result |
+|---|---|
+| Count each member's `lost_seq`. | Unsound on paper: a member can lose a blob that was sent to the new device too. |
+| Put it into the repair answer. | Built first. 17 of 750 seeds failed: an old phone with nothing to hand over is safe to wipe before it has answered, or the removal preceded the deferral. |
+| **Put it into the full status,** with the epoch of each stream's last skip. | Chosen. The adder's first status has it. |
+
+A wrong guess: defer all such history after 6 s. A device requests deferred records only while it has no gap, so one that found newly evicted blobs at each sync never got a large blob
+(`completes_a_large_answer_while_later_blobs_are_evicted`). History that blocks nothing is now deferred only when it is all that the device waits for.
+
+History that nobody has pruned is still not deferred. A device whose adder has just gone offline would otherwise be `synced` with an empty inbox.

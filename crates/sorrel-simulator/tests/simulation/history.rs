@@ -103,10 +103,10 @@ fn gives_a_new_device_the_history_that_its_adder_has_pruned() {
     simulation.set_presences(&[laptop, tablet], Presence::Asleep);
     let desktop = simulation.add_device(phone);
     simulation.run_sessions(60 * DAY, 10);
-    assert_waiting(&mut simulation, desktop, 50);
+    assert_eq!(simulation.get_status(desktop).deferred_count, 50);
 
     simulation.set_presence(tablet, Presence::Online);
-    wait_until_synced(&mut simulation, desktop);
+    simulation.run_for(MINUTE);
     assert_eq!(simulation.list_inbox(desktop), blobs);
 }
 

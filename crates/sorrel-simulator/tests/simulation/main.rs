@@ -14,6 +14,7 @@ mod deletions;
 mod delivery;
 mod departures;
 mod device_faults;
+mod dormant_members;
 mod epochs;
 mod fragments;
 mod history;

@@ -31,10 +31,11 @@ fn defers_the_blobs_of_an_earlier_id_before_the_first_blob_of_a_copy() {
 
         assert_eq!(
             describe_inbox(&mut simulation, new_device),
-            "deferred 1-3, deferred 1-1, blob 2"
+            // The last entry is for the holder's blob, which blocks none.
+            "deferred 1-3, deferred 1-1, blob 2, deferred 1-1"
         );
         wake_and_converge(&mut simulation);
         let inbox = describe_inbox(&mut simulation, new_device);
-        assert_eq!(inbox.matches("backfill").count(), 4, "{inbox}");
+        assert_eq!(inbox.matches("backfill").count(), 5, "{inbox}");
     }
 }

@@ -171,7 +171,7 @@ fn a_later_member_does_not_prune_the_history_that_a_dormant_one_has_skipped() {
 }
 
 #[test]
-fn does_not_skip_a_branch_that_blocks_no_blob() {
+fn defers_a_branch_that_blocks_no_blob() {
     let mut simulation = Simulation::from_seed(8);
     let [original, holder] = simulation.create_group();
     let backup = simulation.take_backup(original);
@@ -191,7 +191,7 @@ fn does_not_skip_a_branch_that_blocks_no_blob() {
     let later_blobs = send_until_sent(&mut simulation, copy, 1);
 
     assert_skip(&mut simulation, new_device, &later_blobs);
-    assert_waiting(&mut simulation, new_device, 1);
+    simulation.assert_progress(&[copy, new_device]);
     wake_and_converge(&mut simulation);
     assert!((simulation.list_inbox(new_device)).contains(&unrelated_blobs[0]));
 }
@@ -382,7 +382,7 @@ fn skips_history_of_a_group_of_one_whose_first_cells_follow_the_join() {
 }
 
 #[test]
-fn does_not_skip_the_start_of_a_gap_that_a_copy_of_the_author_holds() {
+fn gets_the_start_of_a_deferred_gap_from_a_copy_of_the_author() {
     let mut simulation = Simulation::from_seed(14);
     let [author, adder, holder] = simulation.create_group();
     let prefix = send_until_sent(&mut simulation, author, 2);
@@ -406,12 +406,13 @@ fn does_not_skip_the_start_of_a_gap_that_a_copy_of_the_author_holds() {
     simulation.set_presence(copy, Presence::Asleep);
 
     simulation.set_presence(new_device, Presence::Online);
-    assert_waiting(&mut simulation, new_device, 4);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
 
     simulation.set_presence(copy, Presence::Online);
     simulation.run_for(MINUTE);
     assert_eq!(
         simulation.list_inbox(new_device),
-        [prefix, later_blobs].concat()
+        [later_blobs, prefix].concat()
     );
 }

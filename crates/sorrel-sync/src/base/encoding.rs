@@ -66,6 +66,46 @@ pub(crate) mod positional {
     }
 }
 
+/// Like [`positional`], for an `Option` that an earlier release omits: `#[cbor(n(0), with = "optional_positional", has_nil)]`.
+pub(crate) mod optional_positional {
+    use minicbor::data::Type;
+    use minicbor::decode::{self, Decoder};
+    use minicbor::encode::{self, Encoder};
+    use serde::Serialize;
+    use serde::de::DeserializeOwned;
+
+    use super::positional;
+
+    pub fn encode<C, W: encode::Write, T: Serialize>(
+        value: &Option<T>,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        match value {
+            Some(value) => positional::encode(value, encoder, context),
+            None => encoder.null()?.ok(),
+        }
+    }
+
+    pub fn decode<C, T: DeserializeOwned>(
+        decoder: &mut Decoder,
+        context: &mut C,
+    ) -> Result<Option<T>, decode::Error> {
+        match decoder.datatype()? {
+            Type::Null => decoder.null().map(|()| None),
+            _ => positional::decode(decoder, context).map(Some),
+        }
+    }
+
+    pub fn nil<T>() -> Option<Option<T>> {
+        Some(None)
+    }
+
+    pub fn is_nil<T>(value: &Option<T>) -> bool {
+        value.is_none()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

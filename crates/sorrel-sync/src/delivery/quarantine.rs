@@ -160,6 +160,15 @@ impl Quarantine {
         }
     }
 
+    /// Notes that the senders which satisfy `is_member` were not removed before the relay's loss.
+    pub fn handle_proven_epoch(&mut self, is_member: impl Fn(DeviceId) -> bool) {
+        let senders = self.stored.senders.iter();
+        let proven = senders.filter(|&(&id, state)| state.follows_relay_loss && is_member(id));
+        for id in Vec::from_iter(proven.map(|(&id, _)| id)) {
+            (self.stored.senders.entry(id)).and_modify(|state| state.follows_relay_loss = false);
+        }
+    }
+
     /// Requests a token for the entries so far, unless one is outstanding.
     pub fn start_check(&mut self, follows_drain: bool, reader: &mut Reader) {
         self.check.get_or_insert_with(|| SealCheck {

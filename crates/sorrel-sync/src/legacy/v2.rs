@@ -126,6 +126,7 @@ fn decode_inventory(mut inventory: EncodedInventory) -> Inventory {
         unapplied: inventory.unapplied,
         former_public_identities: inventory.former_public_identities,
         wake_ticket: inventory.wake_ticket,
+        preceding_ids: None,
     }
 }
 

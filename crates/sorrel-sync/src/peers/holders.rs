@@ -378,13 +378,16 @@ impl<'a> Holders<'a> {
     fn may_hold_number(&self, stream: &Stream, seq: u64, device_id: DeviceId) -> bool {
         let holdings = self.get_members()[&device_id].holdings;
         let reported = holdings.map_or(&[][..], |holdings| holdings.get_branches(stream.author));
-        let mut watermarks = stream
-            .branches
-            .iter()
-            .map(|branch| branch.get_watermarks(device_id));
-        (reported.iter()).any(|branch| branch.pruned_seq < seq && seq <= branch.head.seq)
-            || stream.pruned_seqs.get(&device_id) < Some(&seq)
-                && watermarks.any(|watermarks| seq <= watermarks.acknowledged)
+        // Otherwise each record of the run is on a local path, so none is missing.
+        let begins_below_loss = |index, pruned_seq| pruned_seq < stream.find_lost_seq(index);
+        let pruned_seq = stream.pruned_seqs.get(&device_id).copied().unwrap_or(0);
+        reported.iter().any(|branch| {
+            (branch.pruned_seq..branch.head.seq).contains(&(seq - 1))
+                && (branch.index).is_none_or(|index| begins_below_loss(index, branch.pruned_seq))
+        }) || stream.branches.iter().enumerate().any(|(index, branch)| {
+            (pruned_seq..branch.get_watermarks(device_id).acknowledged).contains(&(seq - 1))
+                && begins_below_loss(index, pruned_seq)
+        })
     }
 
     /// Returns whether `device_id` was a member before this device joined, and has sent it no full status.

@@ -1,8 +1,8 @@
 //! Deferred blobs: later ones may precede them, and each must still arrive or be reported as lost.
 //!
-//! A device may defer only history from before its ID joined that blocks a later blob and that an author
-//! lacks, and blobs whose holders its app has abandoned. It may be `synced` without the former only if they
-//! were never sent to its original either.
+//! A device may defer only history from before its ID joined that another device has pruned or skipped, and
+//! blobs whose holders its app has abandoned. It may be `synced` without the former only if they were never
+//! sent to its original either.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -78,9 +78,7 @@ impl Oracle {
         for seq in seqs.clone() {
             let blobs = self.blobs_by_seq.get(&(sender_id, seq)).cloned();
             let is_permitted = blobs.unwrap_or_default().into_iter().any(|blob| {
-                !self.get_app(device).seen_blobs.contains(&blob)
-                    && self.may_defer(device, blob)
-                    && !self.must_wait_for_author(device, blob)
+                !self.get_app(device).seen_blobs.contains(&blob) && self.may_defer(device, blob)
             });
             let open_seqs = &mut self.installations[device.0].app.deferrals.open_seqs;
             if !is_permitted || !open_seqs.insert((sender_id, seq)) {
@@ -93,6 +91,8 @@ impl Oracle {
         }
         let app = &mut self.installations[device.0].app;
         app.has_deferred = true;
+        app.skipped_seqs
+            .extend(seqs.clone().map(|seq| (sender_id, seq)));
         app.deferrals.ranges.push((sender_id, seqs));
         Ok(())
     }
@@ -127,25 +127,40 @@ impl Oracle {
     fn may_defer(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         self.is_abandoned_blob(device, blob)
             || !self.is_recipient(self.get_device_id(device), blob)
-                && self.has_descendant(device, blob)
+                && self.is_discarded_elsewhere(device, blob)
     }
 
-    /// Returns whether `blob` is available, and its author and those of the blobs that it blocks are members
-    /// that hold it. A copy of an author that gets it later does not invalidate a deferral.
-    fn must_wait_for_author(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
-        let mut blobs = self.list_descendants(blob);
-        blobs.retain(|&other| self.has_or_had_blob(device, other));
-        blobs.push(blob);
-        let author_ids =
-            BTreeSet::from_iter(blobs.iter().map(|other| self.blobs[other.0].sender_id));
-        self.find_supplier(device, blob).is_some()
-            && author_ids.into_iter().all(|author_id| {
-                self.log.get_removal(author_id).is_none()
-                    && (self.list_installations_of(author_id).into_iter()).all(|author| {
-                        self.holds_blob(author, blob)
-                            && self.log.get_removal(self.get_device_id(author)).is_none()
-                    })
+    /// Returns whether another installation than `device` has pruned or skipped `blob`, or a blob that follows it.
+    fn is_discarded_elsewhere(&self, device: DeviceHandle, blob: BlobId) -> bool {
+        let is_discarded = |blob: BlobId| {
+            (self
+                .iterate_installations()
+                .filter(|&other| other != device))
+            .any(|other| {
+                let app = self.get_app(other);
+                app.seen_blobs.contains(&blob) && !app.retained_blobs.contains(&blob)
+                    || app
+                        .skipped_seqs
+                        .contains(&(self.blobs[blob.0].sender_id, self.blobs[blob.0].seq))
             })
+        };
+        is_discarded(blob) || self.list_descendants(blob).into_iter().any(is_discarded)
+    }
+
+    /// Returns a `sent` blob that one of `members` holds, and for which the app of `device` has had no entry with its
+    /// bytes or its erasure.
+    pub fn find_withheld_blob(
+        &self,
+        device: DeviceHandle,
+        members: &[DeviceHandle],
+    ) -> Option<BlobId> {
+        let held_blobs = members
+            .iter()
+            .flat_map(|&member| &self.get_app(member).retained_blobs);
+        held_blobs
+            .copied()
+            .filter(|blob| self.blobs[blob.0].sent.is_some())
+            .find(|blob| !self.get_app(device).seen_blobs.contains(blob))
     }
 
     /// The app may never get such a blob, so it needs the justification of a loss.
@@ -162,16 +177,6 @@ impl Oracle {
         let blob = &self.blobs[blob.0];
         let epoch = (blob.sent).map_or(blob.upload.epoch, |sent| sent.upload_epoch);
         self.log.list_members(epoch).contains(&device_id)
-    }
-
-    /// Returns whether `device` has or had a blob that follows `blob` in its branch.
-    fn has_descendant(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
-        let mut blobs = self.list_descendants(blob).into_iter();
-        blobs.any(|other| self.has_or_had_blob(device, other))
-    }
-
-    fn has_or_had_blob(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
-        self.get_app(device).seen_blobs.contains(&blob) || self.holds_blob(device, blob)
     }
 
     fn list_descendants(&self, blob: BlobId) -> Vec<BlobId> {

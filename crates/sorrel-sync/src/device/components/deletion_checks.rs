@@ -88,6 +88,7 @@ impl Components {
     /// Requests the token for which deletions of members wait.
     pub(super) fn start_seal_check(&mut self, context: &Context) {
         if self.has_unchecked_deletions() {
+            (self.quarantine).handle_proven_epoch(|id| self.roster.is_member(id));
             let follows_drain = self.has_read_cells(context);
             (self.quarantine).start_check(follows_drain, &mut self.reader);
         }

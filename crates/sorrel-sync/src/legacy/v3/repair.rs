@@ -37,6 +37,8 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
         (peer_id, converted)
     });
     let converted = repair::StoredRepair {
+        skip_epochs: None,
+        preceding_ids: None,
         peers: peers.collect(),
         has_requested: stored.has_requested,
         abandoned_ids: load_singleton(Singleton::AbandonedPeers, database)?,

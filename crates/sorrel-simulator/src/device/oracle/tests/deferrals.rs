@@ -31,7 +31,8 @@ fn join_after_pruning(is_copy: bool) -> (Simulation, [DeviceHandle; 2]) {
         true => simulation.restore_backup(&backup),
         false => simulation.add_device(author),
     };
-    simulation.run_for(MINUTE);
+    // Less than the delay of a deferral.
+    simulation.run_for(2 * SECOND);
     (simulation, [author, device])
 }
 
@@ -57,12 +58,16 @@ fn rejects_the_deferral_of_a_blob_that_was_sent_to_the_device() {
 }
 
 #[test]
-fn rejects_the_deferral_of_history_that_blocks_no_blob() {
-    let (mut simulation, devices) = join_after_pruning(false);
-    assert_violation!(
-        check_deferral(&mut simulation, devices, 1),
-        ForbiddenDeferral
+fn finds_a_blob_that_an_online_member_holds_and_another_lacks() {
+    let (mut simulation, devices @ [author, device]) = join_after_pruning(false);
+    let blob = simulation.send_blob(author, b"second");
+    simulation.run_for(SECOND);
+    assert_eq!(
+        simulation.oracle.find_withheld_blob(device, &devices),
+        Some(blob)
     );
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.oracle.find_withheld_blob(device, &devices), None);
 }
 
 #[test]
@@ -136,7 +141,7 @@ fn rejects_synced_after_a_wipe_without_a_blob_whose_holder_has_had_no_copy() {
 }
 
 #[test]
-fn rejects_the_deferral_of_history_that_its_author_holds() {
+fn rejects_the_deferral_of_history_that_no_device_has_pruned() {
     let mut simulation = Simulation::from_seed(1);
     let [author] = simulation.create_group();
     let first_blob = simulation.send_blobs(author, 1, 5000)[0];
