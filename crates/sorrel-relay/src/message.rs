@@ -91,6 +91,8 @@ pub struct LinkProbe {
     pub sent_at: Duration,
     /// How long messages waited on most of its links.
     pub backlog: Duration,
+    /// The writes that it had sent on this link.
+    pub write_count: u64,
 }
 
 /// The effect of an ack, which a replica applies entirely or not at all.

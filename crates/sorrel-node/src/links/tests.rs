@@ -55,6 +55,7 @@ impl Endpoint {
         let message = PeerMessage::Probe(LinkProbe {
             sent_at: Duration::from_secs(number),
             backlog: Duration::ZERO,
+            write_count: 0,
         });
         let command = LinkCommand::Send(LinkId::from_peer(index), message);
         self.group.apply_command(&self.event_loop, command);

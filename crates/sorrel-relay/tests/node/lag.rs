@@ -119,6 +119,23 @@ fn a_saturated_replica_that_each_quorum_needs_applies_no_expired_write() {
 }
 
 #[test]
+fn writes_continue_after_the_round_trip_has_grown_for_good() {
+    for (round_trip_ms, recovery_duration) in [(600, 5 * SECOND), (1_500, 35 * SECOND)] {
+        let mut cluster = Cluster::start_three();
+        run_load(&mut cluster, &[0], SECOND);
+        cluster.link_delay = Duration::from_millis(round_trip_ms / 2);
+        run_load(&mut cluster, &[0], recovery_duration);
+        let previous = cluster.get_status(0).counters;
+
+        run_load(&mut cluster, &[0], 2 * SECOND);
+
+        let counters = cluster.get_status(0).counters;
+        assert_eq!(counters.failed_writes, previous.failed_writes);
+        assert!(counters.confirmed_updates > previous.confirmed_updates + 900);
+    }
+}
+
+#[test]
 fn one_short_stall_moves_no_subscription() {
     let mut cluster = Cluster::start_three();
     let tag = subscribe(&mut cluster, 2);

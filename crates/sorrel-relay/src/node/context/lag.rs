@@ -13,6 +13,7 @@ use sorrel_wire::frame::NodeId;
 use super::Context;
 use super::pause_peak::PausePeak;
 use super::store_stall::StoreStall;
+use super::write_window::WriteWindow;
 use crate::message::{LinkProbe, PeerMessage};
 use crate::node::interface::{GatewayEvent, GatewayId};
 
@@ -42,10 +43,6 @@ const MAX_SHED_SHARE: f64 = 0.05;
 /// A peer with a longer backlog has no capacity for further subscriptions.
 const MAX_RECEIVER_BACKLOG: Duration = Duration::from_millis(100);
 
-/// A write is refused if every quorum needs a link with this backlog. It leaves room for the backlog
-/// to grow until a probe reports it, and still stay below the write's timeout.
-const MAX_WRITE_BACKLOG: Duration = Duration::from_millis(500);
-
 /// A stall of the store counts as a backlog from this duration on.
 const MIN_OWN_STALL: Duration = Duration::from_secs(4);
 
@@ -70,6 +67,7 @@ pub struct Lag {
 /// The probes of one open link.
 #[derive(Default)]
 pub struct LinkProbes {
+    pub write_window: WriteWindow,
     unprobed_message_count: u32,
     /// The first probe since the last echo.
     unanswered_since: Option<Duration>,
@@ -146,6 +144,7 @@ impl LinkProbes {
     pub fn record_echo(&mut self, now: Duration, probe: LinkProbe, peer_backlog: Duration) {
         let round_trip = now.saturating_sub(probe.sent_at);
         self.unanswered_since = None;
+        (self.write_window).record_echo(now, round_trip, probe.write_count);
         self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         self.sample = Some(Sample {
             received_at: now,
@@ -174,14 +173,6 @@ impl LinkProbes {
         (self.sample.as_ref()).is_some_and(|sample| sample.peer_backlog <= MAX_RECEIVER_BACKLOG)
     }
 
-    /// Only a recent echo counts. A silent link may be a partition, which another coordinator avoids.
-    fn is_backlogged(&self, now: Duration) -> bool {
-        self.sample.as_ref().is_some_and(|sample| {
-            now < sample.received_at + SAMPLE_LIFETIME
-                && Some(sample.round_trip.saturating_sub(MAX_WRITE_BACKLOG)) > self.min_round_trip
-        })
-    }
-
     /// Expires the measurements, and returns whether to send a probe.
     fn handle_tick(&mut self, now: Duration, is_store_stalled: bool) -> bool {
         if self.unanswered_since.is_none() {
@@ -205,19 +196,20 @@ impl Context {
         let now = self.now;
         let links = || self.peers.list_probes();
         let backlog = find_lower_median(links().filter_map(|link| link.find_backlog(now)));
-        self.lag.has_backlogged_link = links().any(|link| link.is_backlogged(now));
+        self.lag.has_backlogged_link = links().any(|link| link.write_window.is_limiting(now));
         self.lag.backlogs.rotate_right(1);
         self.lag.backlogs[0] = backlog.unwrap_or_default();
         let backlog = self.lag.get_backlog();
         let comparisons = links().filter_map(|link| link.is_peer_ahead(backlog));
         self.lag.is_lagging = find_lower_median(comparisons) == Some(true);
         self.lag.notified_ids.clear();
-        let probe = LinkProbe {
-            sent_at: now,
-            backlog,
-        };
         let is_stalled = self.lag.is_store_stalled();
         for node_id in (self.peers).select_by_probes(|link| link.handle_tick(now, is_stalled)) {
+            let probe = LinkProbe {
+                sent_at: now,
+                backlog,
+                write_count: self.peers.get_peer(node_id).probes.write_window.sent_count,
+            };
             self.send_message(node_id, PeerMessage::Probe(probe));
         }
     }
@@ -240,15 +232,15 @@ impl Context {
         ahead_links.count() >= required_count
     }
 
-    /// Returns whether a write to `shard` would wait in a backlog for its quorum. Once that is longer
-    /// than the timeout, the replica would apply only writes that have failed and are being repeated.
-    pub fn is_backlogged(&self, shard: ShardId) -> bool {
+    /// Returns whether every quorum of `shard` needs a link whose [window](WriteWindow) is full.
+    pub fn is_backlogged(&self, shard: ShardId, is_append: bool) -> bool {
         if !self.lag.has_backlogged_link {
             return false;
         }
         let entry = self.map.get_shard(shard);
         let is_backlogged = |id: &&NodeId| {
-            (self.peers.find_probes(**id)).is_some_and(|link| link.is_backlogged(self.now))
+            (self.peers.find_probes(**id))
+                .is_some_and(|link| link.write_window.is_full(self.now, is_append))
         };
         let replicas = entry.replicas.iter().filter(|id| !self.peers.is_down(**id));
         let (reachable_count, backlogged_count) = (
