@@ -17,7 +17,7 @@ use super::reporter::Report;
 use super::timings::{SharedTimings, Timings};
 use sorrel_control::{ControlPlane, ControlRole};
 use sorrel_net::metrics::Health;
-use sorrel_relay::{DurationHistogram, NodeStatus, WriteTimings};
+use sorrel_relay::{DurationHistogram, NodeStatus, QueueStatus, QueueStatuses, WriteTimings};
 
 /// `/live` fails once the node's thread has not finished a round for this long.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -73,6 +73,7 @@ impl Collector for StatusCollector {
         let link_threads = ("link_threads", help, timings.link_thread_count.into());
         for (name, help, value) in list_gauges(&status)
             .into_iter()
+            .chain(list_queue_gauges(&status.queues))
             .chain(control_gauges)
             .chain([uptime, link_threads])
         {
@@ -164,6 +165,23 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 25] {
 }
 
 #[rustfmt::skip]
+fn list_queue_gauges(queues: &QueueStatuses) -> [Sample; 10] {
+    let get_age_ms = |queue: QueueStatus| queue.max_age.as_millis() as u64;
+    [
+        ("postponed_steps", "Requests and responses of pulls that wait for the node's thread", queues.postponed_steps.length as u64),
+        ("postponed_step_age_milliseconds", "Wait of the oldest of those", get_age_ms(queues.postponed_steps)),
+        ("open_pull_requests", "Requests of pulls without a handled response", queues.pull_requests.length as u64),
+        ("open_pull_request_age_milliseconds", "Wait of the oldest of those", get_age_ms(queues.pull_requests)),
+        ("waiting_pulls", "Pulls that wait until fewer requests are open at their peer", queues.waiting_pull_count as u64),
+        ("pending_writes", "Writes that it coordinates", queues.pending_write_count as u64),
+        ("deferred_answers", "Answers that wait for an fsync", queues.deferred_answers.length as u64),
+        ("deferred_answer_age_milliseconds", "Time for which the oldest of those has been the next", get_age_ms(queues.deferred_answers)),
+        ("parked_reads", "Operations that wait for a disk read", queues.cold_reads.length as u64),
+        ("parked_read_age_milliseconds", "Time for which the oldest of those has been the next", get_age_ms(queues.cold_reads)),
+    ]
+}
+
+#[rustfmt::skip]
 fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
     [
         ("control_voter", "1 if it votes in the control group", (role >= Some(ControlRole::Voter)).into()),
@@ -172,7 +190,7 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &NodeStatus) -> [Sample; 31] {
+fn list_counters(status: &NodeStatus) -> [Sample; 39] {
     let counters = &status.counters;
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
@@ -197,6 +215,14 @@ fn list_counters(status: &NodeStatus) -> [Sample; 31] {
         ("merged_records", "Records changed by repair, a move or a join", counters.merged_records),
         ("comparisons", "Requests and responses of pulls", status.counters.comparisons),
         ("listed_cells", "Index entries that pulls have visited", status.counters.listed_cells),
+        ("completed_pulls", "Pulls that were complete", counters.completed_pulls),
+        ("failed_pulls", "Pulls that failed or ran out of space", counters.failed_pulls),
+        ("lost_pull_requests", "Requests of its pulls that were lost, or whose responses were", counters.lost_requests),
+        ("dropped_steps", "Requests and responses of pulls dropped from a full queue", counters.dropped_steps),
+        ("cancelled_steps", "Those dropped because their pull or link had ended", counters.cancelled_steps),
+        ("dropped_peer_messages", "Messages dropped because the link to a peer was full", counters.dropped_peer_messages),
+        ("busy_votes", "Writes for which its store was too busy", counters.busy_votes),
+        ("dropped_acks", "Acks for which its store was too busy or full", counters.dropped_acks),
         ("cold_reads", "Operations that waited for a disk read", counters.cold_reads),
         ("shed_cold_reads", "Operations dropped because too many waited for the disk", counters.shed_cold_reads),
         ("saturated_ticks", "Periods of 100 ms in which inputs mostly waited", counters.saturated_ticks),

@@ -1,6 +1,8 @@
 //! Links to other nodes. Either side may dial, and one link per peer carries both directions.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use sorrel_net::event_loop::{EventLoop, QueueSender};
@@ -35,6 +37,7 @@ struct OpenLink {
 pub struct PeerLinks {
     pub group: LinkGroup<PeerCodec>,
     opened_count: usize,
+    dropped_count: Arc<AtomicU64>,
     own_id: NodeId,
     connector: LinkConnector,
     runtime: tokio::runtime::Handle,
@@ -44,11 +47,17 @@ pub struct PeerLinks {
 }
 
 impl PeerLinks {
-    /// Handshakes run on the current runtime.
-    pub fn new(own_id: NodeId, connector: LinkConnector, commands: QueueSender<Command>) -> Self {
+    /// Handshakes run on the current runtime. `dropped_count` counts the messages that full links drop.
+    pub fn new(
+        own_id: NodeId,
+        connector: LinkConnector,
+        commands: QueueSender<Command>,
+        dropped_count: Arc<AtomicU64>,
+    ) -> Self {
         Self {
             group: LinkGroup::default(),
             opened_count: 0,
+            dropped_count,
             own_id,
             connector,
             runtime: tokio::runtime::Handle::current(),
@@ -85,7 +94,11 @@ impl PeerLinks {
         self.disconnect(event_loop, node_id);
         let link_id = LinkId::from_peer(self.opened_count);
         self.opened_count += 1;
-        let command = LinkCommand::Open(link_id, Box::new((socket, PeerCodec(node_id))));
+        let codec = PeerCodec {
+            node_id,
+            dropped_count: Arc::clone(&self.dropped_count),
+        };
+        let command = LinkCommand::Open(link_id, Box::new((socket, codec)));
         self.group.apply_command(event_loop, command);
         let link = OpenLink {
             link_id,

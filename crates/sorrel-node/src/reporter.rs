@@ -1,6 +1,7 @@
 //! Publishes the node's status to other threads, and logs its changes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use sorrel_store::Store;
@@ -28,6 +29,8 @@ pub struct Report {
 }
 
 pub struct Reporter {
+    /// The peer links increment it.
+    pub dropped_message_count: Arc<AtomicU64>,
     node_id: NodeId,
     disk_monitor: DiskMonitor,
     cache: Arc<ChannelCache>,
@@ -51,6 +54,7 @@ impl Reporter {
     ) -> (Self, watch::Receiver<Report>) {
         let (report, receiver) = watch::channel(Report::new(Some(status)));
         let reporter = Self {
+            dropped_message_count: Arc::default(),
             node_id,
             disk_monitor,
             cache,
@@ -122,6 +126,7 @@ impl Reporter {
     ) -> NodeStatus {
         let mut status = node.get_status();
         status.counters.later_key_requests = self.cache.count_later_key_requests();
+        status.counters.dropped_peer_messages = self.dropped_message_count.load(Ordering::Relaxed);
         let timings = self.timings.lock_timings().clone();
         status.latencies =
             (self.latency_window).compute_latencies(now, &timings, &status.write_timings);

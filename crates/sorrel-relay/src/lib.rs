@@ -21,8 +21,8 @@ pub use config::{
 };
 pub use node::{
     Action, ControlStamp, Counters, DurationHistogram, GatewayEvent, GatewayId, GatewayRequest,
-    Input, MailboxSubscription, Node, NodeOptions, NodeStatus, RateOverrides, RecentLatencies,
-    StartClause, StatusDetails, WriteTimings,
+    Input, MailboxSubscription, Node, NodeOptions, NodeStatus, QueueStatus, QueueStatuses,
+    RateOverrides, RecentLatencies, StartClause, StatusDetails, WriteTimings,
 };
 pub use prefetch::WINDOW_SIZE;
 pub use session::{GatewaySession, SessionOutput};

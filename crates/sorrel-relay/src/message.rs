@@ -69,6 +69,22 @@ pub enum PeerMessage {
     /// From a former holder of a shard to a replica. A `SyncResponse` with [`SyncAnswer::Equal`] says that
     /// the replica durably has every offered cell, or its tombstone.
     Offer(ShardOffer),
+    /// Asks which of the sender's late `SyncRequest`s the receiver will not answer.
+    RequestCheck(Box<RequestCheck>),
+    /// Answers the `RequestCheck` with this ID. It follows every answer that its sender has given to these
+    /// requests.
+    LostRequests(RequestId, Vec<RequestId>),
+}
+
+/// See [`PeerMessage::RequestCheck`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestCheck {
+    /// Echoed in the answer.
+    pub check_id: RequestId,
+    /// The requests that the sender waits for.
+    pub late_ids: Vec<RequestId>,
+    /// Those whose pull has ended. The receiver drops them.
+    pub cancelled_ids: Vec<RequestId>,
 }
 
 /// Asks a replica to pull a shard, which the sender then deletes.
@@ -411,7 +427,8 @@ pub struct ChangeQuery {
     pub mailbox_id: MailboxId,
     /// Of all its cells at the requester.
     pub summary: Summary,
-    /// The least number of its own changes that the responder is to consider.
+    /// The least number of its own changes that the responder is to consider. With 0, a busy one may
+    /// answer with only its summary.
     pub change_count: u16,
     /// The cells that have changed last at the requester.
     pub cell_ids: Vec<CellId>,
@@ -490,7 +507,7 @@ pub struct ChangeAnswer {
 pub struct MissedPage {
     /// In ID order.
     pub mailboxes: Vec<MissedMailbox>,
-    /// Where the next page starts.
+    /// Where the next page starts. Only an empty page has none, since asking for the next confirms a page.
     pub next_id: Option<MailboxId>,
 }
 
@@ -589,6 +606,18 @@ impl Operation {
 }
 
 impl SyncQuery {
+    /// Returns whether this is the first query of a majority read, which can be answered in constant time.
+    pub fn is_summary_check(&self) -> bool {
+        matches!(
+            self,
+            Self::Seal(..)
+                | Self::Changes(ChangeQuery {
+                    change_count: 0,
+                    ..
+                })
+        )
+    }
+
     /// Returns the mailboxes that the query is about.
     pub fn get_mailbox_range(&self) -> MailboxRange {
         match *self {

@@ -1,6 +1,7 @@
 //! What the bytes of each kind of link mean.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use sorrel_net::link::FrameBuffer;
@@ -42,7 +43,11 @@ pub trait LinkCodec: Send + 'static {
     fn encode_output(&mut self, output: Self::Output, frames: &mut FrameBuffer) -> bool;
 }
 
-pub struct PeerCodec(pub NodeId);
+pub struct PeerCodec {
+    pub node_id: NodeId,
+    /// The messages that all peer links have dropped.
+    pub dropped_count: Arc<AtomicU64>,
+}
 
 /// Opens a gateway's requests, and seals the node's answers.
 pub struct GatewayCodec {
@@ -59,7 +64,7 @@ impl LinkCodec for PeerCodec {
     const PAUSE_BYTES: usize = usize::MAX;
 
     fn get_remote(&self) -> NodeId {
-        self.0
+        self.node_id
     }
 
     fn decode_frames(
@@ -70,15 +75,15 @@ impl LinkCodec for PeerCodec {
     ) -> Result<usize, DecodeError> {
         let old_count = inputs.len();
         take_shared_frames(message, max_count, |frame| {
-            inputs.push(Input::Peer(self.0, frame))
+            inputs.push(Input::Peer(self.node_id, frame))
         })?;
         Ok(inputs.len() - old_count)
     }
 
     /// The protocol tolerates the loss of `message`.
     fn encode_output(&mut self, message: PeerMessage, frames: &mut FrameBuffer) -> bool {
-        if frames.get_queued_bytes() < PEER_QUEUE_BYTES {
-            let _ = frames.push_frame(&message);
+        if frames.get_queued_bytes() >= PEER_QUEUE_BYTES || frames.push_frame(&message).is_err() {
+            self.dropped_count.fetch_add(1, Ordering::Relaxed);
         }
         false
     }

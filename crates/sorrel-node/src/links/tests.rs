@@ -31,7 +31,11 @@ impl Endpoint {
     fn new(sockets: Vec<LinkSocket>) -> Self {
         let (event_loop, mut group) = (EventLoop::new().unwrap(), LinkGroup::default());
         for (index, socket) in sockets.into_iter().enumerate() {
-            let parts = Box::new((socket, PeerCodec(NodeId(index as u32))));
+            let codec = PeerCodec {
+                node_id: NodeId(index as u32),
+                dropped_count: Default::default(),
+            };
+            let parts = Box::new((socket, codec));
             let command = LinkCommand::Open(LinkId::from_peer(index), parts);
             group.apply_command(&event_loop, command);
         }

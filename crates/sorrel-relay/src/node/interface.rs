@@ -276,6 +276,9 @@ pub struct NodeStatus {
     /// For this node's metrics only.
     #[serde(skip)]
     pub write_timings: WriteTimings,
+    /// For this node's metrics only.
+    #[serde(skip)]
+    pub queues: QueueStatuses,
     /// The shards in which it forms a majority with its live partners.
     pub serving_shard_count: usize,
     /// Its map lists it, and has been compared with a peer's if it has no shard to vote in. For this
@@ -287,6 +290,32 @@ pub struct NodeStatus {
     pub is_disk_stalled: bool,
     /// For the planner.
     pub details: StatusDetails,
+}
+
+/// The work that waits on a node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct QueueStatuses {
+    /// Requests and answers of pulls that wait for its thread.
+    pub postponed_steps: QueueStatus,
+    /// Its requests to peers whose answers it has not handled.
+    pub pull_requests: QueueStatus,
+    /// Pulls that wait until fewer of those are open.
+    pub waiting_pull_count: usize,
+    /// Writes that it coordinates.
+    pub pending_write_count: usize,
+    /// Answers that wait for an fsync. The age counts from when the oldest became the first.
+    pub deferred_answers: QueueStatus,
+    /// The same for work that waits for a read.
+    pub cold_reads: QueueStatus,
+}
+
+/// One queue of a node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct QueueStatus {
+    /// The number of entries.
+    pub length: usize,
+    /// How long the oldest has waited.
+    pub max_age: Duration,
 }
 
 /// What the planner needs to know about a node besides its [`NodeStatus`].
@@ -390,4 +419,28 @@ pub struct Counters {
     /// Index entries that it has visited for them. For its metrics only.
     #[serde(skip)]
     pub listed_cells: u64,
+    /// Its pulls that were complete. For its metrics only.
+    #[serde(skip)]
+    pub completed_pulls: u64,
+    /// Those that failed or ran out of space while they were needed. For its metrics only.
+    #[serde(skip)]
+    pub failed_pulls: u64,
+    /// Its requests of pulls that were lost, or whose answers were. For its metrics only.
+    #[serde(skip)]
+    pub lost_requests: u64,
+    /// Requests and answers of pulls that it has dropped from a full queue. For its metrics only.
+    #[serde(skip)]
+    pub dropped_steps: u64,
+    /// Those that it has dropped because their pull or link had ended. For its metrics only.
+    #[serde(skip)]
+    pub cancelled_steps: u64,
+    /// Writes for which its store was too busy. For its metrics only.
+    #[serde(skip)]
+    pub busy_votes: u64,
+    /// Acks for which its store was too busy or full. For its metrics only.
+    #[serde(skip)]
+    pub dropped_acks: u64,
+    /// Messages that the driver has dropped for a full link, and sets. For its metrics only.
+    #[serde(skip)]
+    pub dropped_peer_messages: u64,
 }

@@ -22,6 +22,7 @@ pub fn handle_write(
     write: &MailboxWrite,
 ) -> Result<(), StoreError> {
     let vote = compute_vote(context, subscriptions, epoch, write)?;
+    context.counters.busy_votes += u64::from(matches!(vote, Vote::Busy));
     let is_promise = !vote.is_transient() && !matches!(vote, Vote::Refused(_));
     let message = PeerMessage::Vote {
         request_id,
@@ -71,8 +72,11 @@ pub fn handle_remove(
     match subscriptions.replace_record(context, mailbox_id, &previous, &record, &removal.cell_ids) {
         // Anti-entropy delivers the tombstones later. If no replica stores them, the mailbox's next
         // subscription receives the cells and acks them again.
-        Ok(()) | Err(StoreError::Busy | StoreError::DiskFull) => Ok(()),
-        Err(error) => Err(error),
+        Err(StoreError::Busy | StoreError::DiskFull) => {
+            context.counters.dropped_acks += 1;
+            Ok(())
+        }
+        result => result,
     }
 }
 

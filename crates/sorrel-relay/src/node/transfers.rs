@@ -38,8 +38,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// replaced replica may have the last copy. It repeats its offer every second.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A pull fails once a request has waited for 3 s. So an older one gets answers, or waits for a rate
-/// limit or the store.
+/// A pull without any answer fails after 3 s, unless the peer has its request. So an older one gets
+/// answers, or waits for the peer, a rate limit or the store.
 const ACTIVE_PULL_AGE: Duration = Duration::from_secs(4);
 
 /// It never has a value.

@@ -50,6 +50,20 @@ impl ColdReads {
     pub fn find_oldest_prefetch(&self) -> Option<PrefetchId> {
         self.parked.keys().next().copied()
     }
+
+    /// Returns the parked messages of `node_id`.
+    pub fn list_messages(&self, node_id: NodeId) -> impl Iterator<Item = &PeerMessage> {
+        self.parked
+            .values()
+            .filter_map(move |(work, _)| match work {
+                Work::Message(id, message) if *id == node_id => Some(message),
+                _ => None,
+            })
+    }
+
+    pub fn count_parked_work(&self) -> usize {
+        self.parked.len()
+    }
 }
 
 impl Work {

@@ -90,7 +90,7 @@ impl Lag {
     }
 
     /// Returns whether the store has made no progress for long enough to count as a backlog.
-    fn is_store_stalled(&self) -> bool {
+    pub fn is_store_stalled(&self) -> bool {
         self.store_stall.get_duration() >= MIN_OWN_STALL
     }
 

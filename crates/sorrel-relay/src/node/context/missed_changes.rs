@@ -11,7 +11,7 @@ use sorrel_wire::{CellId, MailboxId};
 
 use super::Context;
 use crate::map::{ClusterMap, ShardEntry};
-use crate::message::{MissedMailbox, MissedPage};
+use crate::message::{MissedMailbox, MissedPage, RequestId};
 
 /// Beyond this many entries, of about 30 bytes each, further changes are not listed.
 const MAX_ENTRY_COUNT: usize = 1 << 22;
@@ -33,6 +33,8 @@ pub struct MissedChanges {
     absent_ids: Vec<NodeId>,
     /// A list continues until its holder has fetched it.
     lists: BTreeMap<(ShardId, NodeId), ChangeList>,
+    /// The last page of each list and its request, until the holder asks for the next page.
+    sent_pages: BTreeMap<(ShardId, NodeId), (RequestId, MissedPage)>,
     discarded_lists: Vec<ChangeList>,
     /// In all lists, including the discarded ones.
     entry_count: usize,
@@ -52,6 +54,7 @@ impl MissedChanges {
 
     /// Call it when the holder has turned out to lack nothing.
     pub fn discard_list(&mut self, shard: ShardId, node_id: NodeId) {
+        self.sent_pages.remove(&(shard, node_id));
         (self.discarded_lists).extend(self.lists.remove(&(shard, node_id)));
     }
 
@@ -61,6 +64,7 @@ impl MissedChanges {
             !entry.is_holder(*node_id) || !entry.is_holder(own_id)
         });
         self.discarded_lists.extend(obsolete.map(|(_, list)| list));
+        (self.sent_pages).retain(|key, _| self.lists.contains_key(key));
     }
 
     pub fn free_discarded_entries(&mut self) {
@@ -126,9 +130,33 @@ impl Context {
         }
     }
 
-    /// Removes the next page, from `first_id` on, from the list of `node_id`.
-    pub fn take_missed_page(&mut self, node_id: NodeId, first_id: MailboxId) -> MissedPage {
-        let shard = self.get_shard(&first_id);
+    /// Returns the page of the list of `node_id` that starts at `next_id`, and forgets the previous one.
+    /// A repeated request, and the first of a pull, which has no `next_id`, get the previous one again.
+    pub fn get_missed_page(
+        &mut self,
+        (shard, node_id): (ShardId, NodeId),
+        request_id: RequestId,
+        next_id: Option<MailboxId>,
+    ) -> MissedPage {
+        let page = match self.missed_changes.sent_pages.remove(&(shard, node_id)) {
+            Some((previous_id, page)) if next_id.is_none() || previous_id == request_id => page,
+            _ => self.take_missed_page(shard, node_id, next_id),
+        };
+        if page.next_id.is_some() {
+            let sent_pages = &mut self.missed_changes.sent_pages;
+            sent_pages.insert((shard, node_id), (request_id, page.clone()));
+        }
+        page
+    }
+
+    fn take_missed_page(
+        &mut self,
+        shard: ShardId,
+        node_id: NodeId,
+        first_id: Option<MailboxId>,
+    ) -> MissedPage {
+        let range = self.map.get_layout().get_range(shard);
+        let first_id = first_id.unwrap_or(range.first);
         let (missed, mut page) = (&mut self.missed_changes, MissedPage::default());
         let Some(list) = missed.lists.get_mut(&(shard, node_id)) else {
             return page;
@@ -163,10 +191,9 @@ impl Context {
                 missed.entry_count -= MAILBOX_ENTRY_COUNT;
             }
         }
-        let is_empty = list.is_empty();
-        if page.next_id.is_none()
-            && (is_empty || !missed.is_absent(self.map.get_shard(shard), node_id))
-        {
+        if !page.mailboxes.is_empty() {
+            page.next_id.get_or_insert(range.last);
+        } else if list.is_empty() || !missed.is_absent(self.map.get_shard(shard), node_id) {
             missed.discard_list(shard, node_id);
         }
         self.scheduler.record_sync_cost(MAX_PAGE_ENTRY_COUNT - room);

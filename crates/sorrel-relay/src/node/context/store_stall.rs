@@ -38,6 +38,11 @@ impl StoreStall {
         }
     }
 
+    /// Returns for how long the same answer has been the next to wait for an fsync, and the same work for a read.
+    pub fn get_head_waits(&self) -> [Duration; 2] {
+        [self.commit_head.wait, self.read_head.wait]
+    }
+
     pub fn get_read_duration(&self) -> Duration {
         self.read_head.wait.saturating_sub(READ_GRACE_PERIOD)
     }

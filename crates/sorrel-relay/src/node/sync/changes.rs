@@ -13,7 +13,7 @@ use sorrel_wire::{CellId, MailboxId};
 use crate::message::{CellRange, ChangeAnswer, ChangeQuery, SyncQuery};
 use crate::node::context::Context;
 
-/// The changes that the first query asks for.
+/// The least number of changes that are compared.
 const MIN_CHANGE_COUNT: usize = 16;
 
 /// Each further query asks for this many times as many.
@@ -42,22 +42,22 @@ impl ChangeQuery {
         Self {
             mailbox_id,
             summary,
-            change_count: MIN_CHANGE_COUNT as u16,
+            change_count: 0,
             cell_ids: Vec::new(),
         }
     }
 }
 
-/// Returns the next query about a mailbox that differs from `peer_summary`, after `previous_query`.
+/// Returns the next query about a mailbox that differs from `peer_summary`, after `previous_count` of
+/// its changes have not explained that.
 pub fn build_next_query(
     context: &mut Context,
     mailbox_id: MailboxId,
     peer_summary: Summary,
-    previous_query: Option<&ChangeQuery>,
+    previous_count: usize,
 ) -> Result<SyncQuery, StoreError> {
     let summary = context.store.summarize_mailbox(&mailbox_id);
-    let min_count = previous_query.map_or(0, |query| usize::from(query.change_count));
-    let Some(count) = select_change_count(min_count * GROWTH_FACTOR, [summary, peer_summary])
+    let Some(count) = select_change_count(previous_count * GROWTH_FACTOR, [summary, peer_summary])
     else {
         return Ok(SyncQuery::Cells(mailbox_id, CellRange::default(), summary));
     };
@@ -68,6 +68,14 @@ pub fn build_next_query(
         change_count: count as u16,
         cell_ids: changes.iter().map(|change| change.cell_id).collect(),
     }))
+}
+
+/// Returns how many changes `answer` has compared at least.
+pub fn count_compared_changes(query: &ChangeQuery, answer: &ChangeAnswer) -> usize {
+    match query.change_count {
+        0 if answer.live_ids.len() + answer.other_ids.len() > 0 => MIN_CHANGE_COUNT,
+        count => count.into(),
+    }
 }
 
 /// Returns `None` if a list of the mailbox is the cheaper answer.
@@ -116,7 +124,7 @@ pub fn find_difference(
     }
     if estimate.digest != answer.summary.digest.0 {
         let stated_ids = BTreeSet::from_iter(estimate.cells.keys().copied());
-        let count = usize::from(query.change_count) + MAX_IN_FLIGHT_COUNT;
+        let count = usize::from(query.change_count).max(MIN_CHANGE_COUNT) + MAX_IN_FLIGHT_COUNT;
         for change in list_changes(context, &mailbox_id, count)? {
             if estimate.digest != answer.summary.digest.0 && !stated_ids.contains(&change.cell_id) {
                 estimate.set_cell(context, change.cell_id, change.was_live)?;

@@ -4,6 +4,7 @@
 //! the previous request instead, and then waits here for that one's page.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use sorrel_store::{CellKey, ExportId, ShardId, StoreError};
 use sorrel_wire::frame::NodeId;
@@ -15,12 +16,15 @@ use crate::node::context::Context;
 /// Beyond this many pages in progress, new imports are rejected.
 const MAX_EXPORT_COUNT: usize = 32;
 
+/// A page that takes this long shows a hung disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(12);
+
 type StreamId = (NodeId, ShardId);
 
 #[derive(Default)]
 pub struct Exports {
-    /// The pages that the store is reading.
-    requests: BTreeMap<ExportId, (StreamId, RequestId)>,
+    /// The pages that the store is reading, each with its start time.
+    requests: BTreeMap<ExportId, (StreamId, RequestId, Duration)>,
     streams: BTreeMap<StreamId, Stream>,
 }
 
@@ -67,10 +71,24 @@ impl Exports {
         true
     }
 
-    /// Sends the pages that are ready. After an error, the requests time out.
+    /// Returns the requests of `node_id` that wait for a page.
+    pub fn list_request_ids(&self, node_id: NodeId) -> impl Iterator<Item = RequestId> {
+        let reads = (self.requests.values()).filter(move |((id, _), ..)| *id == node_id);
+        reads.flat_map(|(stream_id, request_id, _)| {
+            let waiting_requests = self.streams[stream_id].waiting_requests.iter();
+            (waiting_requests.map(|(request_id, _)| *request_id)).chain([*request_id])
+        })
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        let oldest = self.requests.values().next();
+        oldest.is_some_and(|(.., started_at)| now >= *started_at + STALL_TIMEOUT)
+    }
+
+    /// Sends the pages that are ready. After an error, the requests of that stream are lost.
     pub fn send_pages(&mut self, context: &mut Context) -> Result<(), StoreError> {
         while let Some((export_id, result)) = context.store.poll_finished_export() {
-            let (stream_id, request_id) =
+            let (stream_id, request_id, _) =
                 (self.requests.remove(&export_id)).expect("each export has a request");
             let page = result?;
             let next_key = page.next_key;
@@ -98,7 +116,7 @@ impl Exports {
                 StreamState::Idle(first_key) => {
                     let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;
                     let export_id = context.store.start_export(first_key, max_bytes);
-                    self.requests.insert(export_id, (stream_id, request_id));
+                    (self.requests).insert(export_id, (stream_id, request_id, context.now));
                     stream.state = StreamState::Reading(export_id);
                 }
                 _ => send_answer(context, node_id, request_id, SyncAnswer::Equal),
@@ -107,7 +125,13 @@ impl Exports {
     }
 }
 
-fn send_answer(context: &mut Context, node_id: NodeId, request_id: RequestId, answer: SyncAnswer) {
+/// Sends an `answer` that is about no single mailbox.
+pub fn send_answer(
+    context: &mut Context,
+    node_id: NodeId,
+    request_id: RequestId,
+    answer: SyncAnswer,
+) {
     let response = SyncResponse {
         request_id,
         answer,
