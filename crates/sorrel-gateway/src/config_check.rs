@@ -13,6 +13,7 @@ use sorrel_net::process::MAX_THREAD_COUNT;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, Role};
 use sorrel_wire::CELL_BYTES;
+use sorrel_wire::mailbox::MAX_CREDIT_CELLS;
 
 use crate::config::GatewayConfig;
 use crate::credit_policy::CreditPolicy;
@@ -31,6 +32,9 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Holds the largest message, 128 KiB, in the three quarters that large writes may use.
 const MIN_QUEUE_SIZE: ByteSize = ByteSize::kib(256);
+
+/// A node may push a subscription's whole credit at once. Twice that covers the overhead of its frames.
+const MIN_OUTPUT_BYTES: u64 = 2 * MAX_CREDIT_CELLS as u64 * CELL_BYTES as u64;
 
 const INVALID_SIGNATURE: &str = "has an invalid signature, so devices would reject it";
 
@@ -176,15 +180,19 @@ fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
             "limits.address_reserved_bytes",
             limits.address_reserved_bytes,
         ),
+        ("limits.worker_request_bytes", limits.worker_request_bytes),
+        ("limits.worker_input_bytes", limits.worker_input_bytes),
+    ] {
+        check_range(key, size.as_u64(), MIN_QUEUE_SIZE.as_u64()..)?;
+    }
+    for (key, size) in [
         (
             "limits.connection_output_bytes",
             limits.connection_output_bytes,
         ),
-        ("limits.worker_request_bytes", limits.worker_request_bytes),
         ("limits.worker_output_bytes", limits.worker_output_bytes),
-        ("limits.worker_input_bytes", limits.worker_input_bytes),
     ] {
-        check_range(key, size.as_u64(), MIN_QUEUE_SIZE.as_u64()..)?;
+        check_range(key, size.as_u64(), MIN_OUTPUT_BYTES..)?;
     }
     let thread_count = config.worker_threads.map_or(1, usize::from);
     check_range("worker_threads", thread_count, 1..=MAX_THREAD_COUNT)

@@ -11,14 +11,25 @@ const MAX_HEAD_BYTES: u64 = 8 << 10;
 
 /// Reads the start line and headers of a request or response, and no byte beyond them.
 pub(crate) async fn read_head(stream: impl AsyncBufRead + Unpin) -> io::Result<Vec<u8>> {
-    let mut stream = stream.take(MAX_HEAD_BYTES);
+    read_limited_head(stream, MAX_HEAD_BYTES).await
+}
+
+/// The same with a limit of `max_bytes`, beyond which the error is of the kind `FileTooLarge`.
+pub(crate) async fn read_limited_head(
+    stream: impl AsyncBufRead + Unpin,
+    max_bytes: u64,
+) -> io::Result<Vec<u8>> {
+    let mut stream = stream.take(max_bytes);
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         if stream.read_until(b'\n', &mut head).await? == 0 {
-            return Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                format!("HTTP head is truncated or exceeds max_bytes={MAX_HEAD_BYTES}"),
-            ));
+            return Err(match stream.limit() {
+                0 => io::Error::new(
+                    io::ErrorKind::FileTooLarge,
+                    format!("HTTP head exceeds max_bytes={max_bytes}"),
+                ),
+                _ => io::Error::new(io::ErrorKind::UnexpectedEof, "HTTP head is truncated"),
+            });
         }
     }
     Ok(head)
@@ -29,10 +40,16 @@ pub(crate) fn find_header<'head>(
     headers: &[httparse::Header<'head>],
     name: &str,
 ) -> Option<&'head str> {
-    let header = headers
-        .iter()
-        .find(|header| header.name.eq_ignore_ascii_case(name))?;
-    std::str::from_utf8(header.value).ok()
+    list_headers(headers, name).next()
+}
+
+/// Returns the values of all headers called `name`.
+pub(crate) fn list_headers<'head>(
+    headers: &[httparse::Header<'head>],
+    name: &str,
+) -> impl Iterator<Item = &'head str> {
+    let headers = (headers.iter()).filter(move |header| header.name.eq_ignore_ascii_case(name));
+    headers.filter_map(|header| std::str::from_utf8(header.value).ok())
 }
 
 /// Writes a response and closes the stream. Each line of `headers` ends with CRLF.

@@ -117,14 +117,22 @@ async fn serve_store(
     startup::sync_local_files(config)?;
     let position_task = runtime_record.create_position_task();
     let timings = SharedTimings::default();
-    let io_observer = timings.create_io_observer();
-    let node = open_node(
-        config,
-        &credentials.secrets,
-        &runtime_record,
-        notifier,
-        io_observer,
-    )?;
+    let mut shutdown = std::pin::pin!(shutdown);
+    let open_node = || {
+        let (notifier, io_observer) = (Arc::clone(&notifier), timings.create_io_observer());
+        open_node(
+            config,
+            &credentials.secrets,
+            &runtime_record,
+            notifier,
+            io_observer,
+        )
+    };
+    let node = tokio::select! {
+        biased;
+        result = startup::retry_on_full_disk(open_node) => result?,
+        () = &mut shutdown => return Ok(()),
+    };
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = sorrel_control::connect_core(node.get_map());
     let control = ControlPlane::open(config, &credentials.secrets, connector, core).await?;

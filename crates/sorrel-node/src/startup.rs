@@ -22,6 +22,8 @@ use sorrel_relay::{Node, NodeConfig, NodeOptions};
 /// Holds the tombstones of several hundred thousand cells.
 const RESERVE_FILE_BYTES: u64 = 16 << 20;
 
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// Checks everything that needs neither a socket nor the store, and returns the credentials.
 pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeError> {
     let credentials = NodeCredentials::load(&config.credentials_directory)?;
@@ -108,6 +110,23 @@ pub fn open_node(
         tracing::warn!("the disk has lost data; rejoining as a new incarnation");
     }
     Ok(node)
+}
+
+/// Repeats `open_node` while the store has no space for its upgrade.
+pub async fn retry_on_full_disk<T>(
+    open_node: impl Fn() -> Result<T, NodeError>,
+) -> Result<T, NodeError> {
+    let mut has_logged_wait = false;
+    loop {
+        match open_node() {
+            Err(NodeError::Store(StoreError::DiskFull)) => {}
+            result => return result,
+        }
+        if !std::mem::replace(&mut has_logged_wait, true) {
+            tracing::error!("the disk is full; the store opens once it has 1 MiB for its upgrade");
+        }
+        tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+    }
 }
 
 fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptions, NodeError> {

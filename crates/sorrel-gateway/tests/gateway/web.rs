@@ -38,12 +38,12 @@ async fn connect_tcp(harness: &Harness) -> TcpStream {
         .unwrap()
 }
 
-/// Returns the socket after the gateway's admission.
-async fn open_websocket<S: AsyncRead + AsyncWrite + Unpin>(
+/// Returns the socket and the gateway's first message.
+async fn run_upgrade<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     path: &str,
     access_token: &AccessToken,
-) -> Result<WebSocketStream<S>, ConnectError> {
+) -> (WebSocketStream<S>, Message) {
     let subprotocols = format!("sorrel, sorrel.token.{access_token}");
     let mut builder = ClientBuilder::new()
         .uri(&format!("ws://localhost{path}"))
@@ -58,6 +58,16 @@ async fn open_websocket<S: AsyncRead + AsyncWrite + Unpin>(
     let (mut socket, response) = with_timeout(builder.connect_on(stream)).await.unwrap();
     assert_eq!(response.headers()["sec-websocket-protocol"], "sorrel");
     let message = with_timeout(socket.next()).await.unwrap().unwrap();
+    (socket, message)
+}
+
+/// Returns the socket after the gateway's admission.
+async fn open_websocket<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    path: &str,
+    access_token: &AccessToken,
+) -> Result<WebSocketStream<S>, ConnectError> {
+    let (socket, message) = run_upgrade(stream, path, access_token).await;
     if let Some((code, reason)) = message.as_close() {
         return Err(parse_refusal(code.into(), reason));
     }
@@ -155,6 +165,17 @@ async fn tells_a_page_why_it_is_refused() {
     assert!(
         matches!(result, Err(ConnectError::Overloaded { retry_after }) if retry_after.as_secs() == 5)
     );
+}
+
+/// A page parses the interval as 16 bits.
+#[tokio::test]
+async fn tells_a_page_at_most_the_longest_ping_interval_that_it_can_parse() {
+    let harness = start_gateway(|config| config.timeouts.idle = Duration::from_secs(86_400)).await;
+    let (stream, token) = (connect_tcp(&harness).await, &harness.url.access_token);
+
+    let (_, message) = run_upgrade(stream, &get_upgrade_path(), token).await;
+
+    assert_eq!(message.as_text(), Some("65535"));
 }
 
 #[tokio::test]

@@ -73,7 +73,7 @@ impl DeviceAcceptor {
     #[must_use]
     pub fn with_max_ping_interval(self, max_interval: Duration) -> Self {
         Self {
-            max_ping_interval_s: max_interval.as_secs().try_into().unwrap_or(u16::MAX),
+            max_ping_interval_s: clamp_ping_interval(max_interval),
             ..self
         }
     }
@@ -137,9 +137,8 @@ impl UpgradeRequest {
         let is_upgrade = request.method == Some("GET")
             && find_header("Upgrade").is_some_and(|value| value.eq_ignore_ascii_case("websocket"))
             && find_header("Sec-WebSocket-Version") == Some("13");
-        let mut subprotocols = find_header("Sec-WebSocket-Protocol")
-            .unwrap_or_default()
-            .split(',');
+        let mut subprotocols = http::list_headers(request.headers, "Sec-WebSocket-Protocol")
+            .flat_map(|value| value.split(','));
         Some(Self {
             accept_key: compute_accept_key(
                 find_header("Sec-WebSocket-Key").filter(|_| is_upgrade)?,
@@ -185,6 +184,11 @@ pub fn check_upgrade_request(
     let request = UpgradeRequest::parse(head).ok_or(AcceptError::Malformed)?;
     let access_token = request.authorize(request.bearer_token.clone(), access_tokens)?;
     Ok((request.accept_key, access_token))
+}
+
+/// Returns the seconds that a device is told, which it parses as 16 bits.
+pub(super) fn clamp_ping_interval(interval: Duration) -> u16 {
+    interval.as_secs().try_into().unwrap_or(u16::MAX)
 }
 
 /// Closing with input unread would send a reset, which can overtake the response.

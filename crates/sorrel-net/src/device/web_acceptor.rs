@@ -13,13 +13,18 @@ use sorrel_wire::PROTOCOL_VERSION;
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use super::acceptor::{UpgradeRequest, discard_input, format_upgrade_response, reject_upgrade};
+use super::acceptor::{
+    UpgradeRequest, clamp_ping_interval, discard_input, format_upgrade_response, reject_upgrade,
+};
 use super::web::{OVERLOADED_CODE, SUBPROTOCOL, UNSUPPORTED_VERSION_CODE};
 use super::websocket::{Opcode, encode_close_frame, encode_frame};
 use super::{AcceptError, CloseReason, ServerSocket};
 use crate::http;
 use crate::relay_url::AccessToken;
 use crate::tls::{TlsSocket, TlsStream};
+
+/// A browser sends the cookies of every parent domain, of up to 4 KiB each.
+const MAX_HEAD_BYTES: u64 = 64 << 10;
 
 /// Accepts the connections of browsers. The default has no TLS, for a proxy that terminates it.
 #[derive(Clone, Default)]
@@ -103,7 +108,15 @@ async fn upgrade_stream(
     mut stream: impl AsyncBufRead + AsyncWrite + Unpin,
     decision: Decision<'_>,
 ) -> Result<AccessToken, AcceptError> {
-    let head = http::read_head(&mut stream).await?;
+    let head = match http::read_limited_head(&mut stream, MAX_HEAD_BYTES).await {
+        Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
+            let status = "431 Request Header Fields Too Large";
+            http::write_response(&mut stream, status, "", &format!("{error}\n")).await?;
+            discard_input(stream).await?;
+            return Err(error.into());
+        }
+        result => result?,
+    };
     let Some(request) = UpgradeRequest::parse(&head) else {
         return Err(reject_upgrade(stream, AcceptError::Malformed).await);
     };
@@ -120,7 +133,9 @@ async fn upgrade_stream(
             let frame = match result {
                 Ok(_) => encode_frame(
                     Opcode::Text,
-                    max_ping_interval.as_secs().to_string().as_bytes(),
+                    clamp_ping_interval(max_ping_interval)
+                        .to_string()
+                        .as_bytes(),
                 ),
                 Err(AcceptError::UnsupportedVersion) => {
                     encode_close_frame(UNSUPPORTED_VERSION_CODE, &PROTOCOL_VERSION.to_string())

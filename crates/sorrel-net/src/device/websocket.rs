@@ -93,7 +93,7 @@ impl WebSocketDecoder {
                 return Ok(Some(match frame.opcode {
                     Opcode::Ping => WebSocketInput::Ping(payload),
                     Opcode::Pong => WebSocketInput::Pong,
-                    Opcode::Close => WebSocketInput::Close((&payload[..]).try_get_u16().ok()),
+                    Opcode::Close => WebSocketInput::Close(decode_close_code(&payload)?),
                     _ => {
                         self.frame_count = 0;
                         WebSocketInput::Message(payload)
@@ -168,6 +168,17 @@ impl WebSocketDecoder {
             mask: header.get_u32().to_be_bytes(),
             remaining_bytes: payload_bytes as usize,
         })
+    }
+}
+
+/// Checks the payload of a close frame (RFC 6455, sections 5.5.1 and 7.4).
+fn decode_close_code(mut payload: &[u8]) -> Result<Option<u16>, SocketError> {
+    match payload.try_get_u16() {
+        Err(_) if payload.is_empty() => Ok(None),
+        Ok(code @ (1000..=1003 | 1007..=1014 | 3000..=4999)) if str::from_utf8(payload).is_ok() => {
+            Ok(Some(code))
+        }
+        _ => Err(SocketError::Malformed),
     }
 }
 
@@ -279,7 +290,10 @@ mod tests {
 
     #[test]
     fn rejects_invalid_and_oversize_frames() {
-        let invalid_inputs: [&[u8]; 7] = [
+        let invalid_inputs: [&[u8]; 10] = [
+            b"\x88\x81\0\0\0\0\x03",
+            b"\x88\x82\0\0\0\0\x03\xed",
+            b"\x88\x83\0\0\0\0\x03\xe8\xff",
             b"\x82\x00",
             b"\x81\x80\0\0\0\0",
             b"\xc2\x80\0\0\0\0",

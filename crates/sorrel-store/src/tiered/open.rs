@@ -30,7 +30,7 @@ use super::space::DiskSpace;
 use super::state::State;
 use super::{StorageKey, StoreOptions, TieredStore};
 use crate::executor::{Executor, ThreadExecutor};
-use crate::fs::{Access, DiskFileSystem, File, FileSystem};
+use crate::fs::{Access, DiskFileSystem, File, FileSystem, is_disk_full};
 use crate::update::UpdatePlan;
 use crate::{Notifier, PrefetchId, Store, StoreConfig, StoreError};
 
@@ -48,7 +48,8 @@ pub struct Environment {
 }
 
 impl TieredStore {
-    /// Opens the store in `directory`, or creates it if the directory is empty or missing.
+    /// Opens the store in `directory`, or creates it if the directory is empty or missing. It fails with
+    /// [`StoreError::DiskFull`] if the manifest of an earlier release has no space for its upgrade.
     pub fn open(
         directory: &Path,
         config: StoreConfig,
@@ -143,13 +144,23 @@ impl TieredStore {
             flush_lock: Mutex::default(),
         });
         let mut manifest = load_manifest(&context, &mut rng)?;
-        context.reserve_file.open_and_grow()?;
         let manifest_bytes = manifest.seal_contents(&storage_key, rng.random());
         (context.reserve_file).set_manifest_bytes(Manifest::count_disk_bytes(&manifest_bytes));
         // The previous release would take a newer log frame for damage, and erase the store.
         if manifest.is_outdated {
-            Manifest::write_files(&*context.file_system, &manifest_bytes)?;
+            // A new reserve would keep the last free blocks for the log, but an existing one may be needed.
+            let write_manifest = || Manifest::write_files(&*context.file_system, &manifest_bytes);
+            write_manifest()
+                .or_else(|error| match is_disk_full(&error) {
+                    true => (context.reserve_file.open_and_grow()).and_then(|()| write_manifest()),
+                    false => Err(error),
+                })
+                .map_err(|error| match is_disk_full(&error) {
+                    true => StoreError::DiskFull,
+                    false => error.into(),
+                })?;
         }
+        context.reserve_file.open_and_grow()?;
         let mut repairs = Repairs::default();
         repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
         let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {
