@@ -507,7 +507,7 @@ pub struct ChangeAnswer {
 pub struct MissedPage {
     /// In ID order.
     pub mailboxes: Vec<MissedMailbox>,
-    /// Where the next page starts. Only an empty page has none, since asking for the next confirms a page.
+    /// Where the next page starts. After the last mailbox it is the end of the shard, whose empty page has none.
     pub next_id: Option<MailboxId>,
 }
 

@@ -4,7 +4,7 @@
 //! imported, during which it stores no write. After a restart the import continues, and the pulls
 //! repeat and cost only what is still missing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -32,7 +32,9 @@ const MAX_IMPORT_COUNT: usize = 8;
 const MAX_REMAINDER_CELLS: u64 = 4096;
 const MAX_COPY_ROUNDS: u32 = 3;
 
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A failed pull that has fetched nothing is followed by a pause of its own duration, within these bounds.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// A join without a majority of sources ends only after this long without an open offer, because a
 /// replaced replica may have the last copy. It repeats its offer every second.
@@ -42,12 +44,29 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// answers, or waits for the peer, a rate limit or the store.
 const ACTIVE_PULL_AGE: Duration = Duration::from_secs(4);
 
+/// Each visit of all transfers takes time in proportion to the shards, and so does each map that their
+/// proposals cause. With more transfers than this, both happen once per [`BATCH_INTERVAL`].
+const MAX_UNBATCHED_COUNT: usize = 256;
+const BATCH_INTERVAL: Duration = Duration::from_secs(1);
+
 /// It never has a value.
 const IMPORT_KEY: &[u8] = b"relay/import";
 
 #[derive(Default)]
 pub struct Transfers {
     transfers: BTreeMap<ShardId, Transfer>,
+    /// See [`get_class_index`].
+    classes: [PullClass; 4],
+    next_batch_at: Duration,
+}
+
+/// The transfers that share a limit on their pulls.
+#[derive(Default)]
+struct PullClass {
+    /// The source of each open pull.
+    busy_ids: Vec<NodeId>,
+    /// The shards that have found no free slot since the last visit of all transfers.
+    waiting_shards: VecDeque<ShardId>,
 }
 
 struct Transfer {
@@ -132,28 +151,58 @@ impl Transfers {
         Ok(())
     }
 
-    pub fn handle_outcome(&mut self, context: &mut Context, outcome: &PullOutcome) {
+    /// Continues the transfer of `outcome`, and gives a free slot to the next that waits.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        pulls: &mut Pulls,
+        outcome: &PullOutcome,
+    ) -> Result<(), StoreError> {
+        self.record_outcome(context, outcome);
+        if !context.generations.is_start_confirmed() {
+            return Ok(());
+        }
+        let can_propose = self.transfers.len() <= MAX_UNBATCHED_COUNT;
+        self.advance_transfer(context, pulls, outcome.shard, can_propose)?;
+        let index = get_class_index(outcome.purpose, outcome.is_import);
+        while self.classes[index].has_slot(outcome.is_import)
+            && let Some(shard) = self.classes[index].waiting_shards.pop_front()
+        {
+            self.advance_transfer(context, pulls, shard, can_propose)?;
+        }
+        Ok(())
+    }
+
+    fn record_outcome(&mut self, context: &mut Context, outcome: &PullOutcome) {
         let Some(transfer) = (self.transfers.get_mut(&outcome.shard))
             .filter(|transfer| transfer.is_for(outcome.purpose, outcome.epoch))
         else {
             return;
         };
-        transfer.open_pull = None;
+        let busy_ids = &mut self.classes[transfer.get_class_index()].busy_ids;
+        if transfer.open_pull.take().is_some()
+            && let Some(index) = busy_ids.iter().position(|id| *id == outcome.peer_id)
+        {
+            busy_ids.swap_remove(index);
+        }
         if outcome.result == PullResult::Complete || outcome.fetched_count > 0 {
             transfer.progressed_at = Some(context.now);
         }
+        let wasted_duration =
+            (context.now - outcome.started_at) * u32::from(outcome.fetched_count == 0);
+        let retry_at = context.now + wasted_duration.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         if outcome.is_import {
             match outcome.result {
                 PullResult::Complete => {}
                 // The pulls still exchange tombstones, and continue once there is space.
                 PullResult::OutOfSpace => context.store.finish_import(outcome.shard),
-                PullResult::Failed => transfer.next_attempt_at = context.now + RETRY_DELAY,
+                PullResult::Failed => transfer.next_attempt_at = retry_at,
             }
             return;
         }
         transfer.attempted_sources.insert(outcome.peer_id);
         if outcome.result != PullResult::Complete {
-            transfer.next_attempt_at = context.now + RETRY_DELAY;
+            transfer.next_attempt_at = retry_at;
         } else if outcome.purpose == Purpose::Join && !outcome.is_quorum_read {
             transfer.pulled_joiners.insert(outcome.peer_id);
         } else if outcome.purpose == Purpose::Join {
@@ -181,7 +230,12 @@ impl Transfers {
         }
     }
 
-    /// Starts the pulls that are due, and proposes the end of the transfers that are durable.
+    /// Returns whether [`Self::advance_transfers`] should run in this tick.
+    pub fn is_visit_due(&self, now: Duration) -> bool {
+        self.transfers.len() <= MAX_UNBATCHED_COUNT || now >= self.next_batch_at
+    }
+
+    /// Visits all transfers: starts the pulls that are due, and proposes the end of those that are durable.
     pub fn advance_transfers(
         &mut self,
         context: &mut Context,
@@ -191,59 +245,88 @@ impl Transfers {
         if !context.generations.is_start_confirmed() {
             return Ok(());
         }
+        let can_propose = self.is_visit_due(context.now);
+        if can_propose {
+            self.next_batch_at = context.now + BATCH_INTERVAL;
+        }
+        self.classes = Default::default();
         for (shard, transfer) in &mut self.transfers {
             transfer.poll_import(context, *shard)?;
+            let busy_ids = &mut self.classes[transfer.get_class_index()].busy_ids;
+            busy_ids.extend(transfer.open_pull.map(|(_, source_id)| source_id));
         }
-        for (purpose, is_import) in [Purpose::Join, Purpose::Copy]
-            .into_iter()
-            .flat_map(|purpose| [(purpose, false), (purpose, true)])
+        let mut shards = Vec::from_iter(self.transfers.keys().copied());
+        // A joining replica costs its shard a vote.
+        shards.sort_by_cached_key(|shard| self.transfers[shard].get_class_index());
+        for shard in shards {
+            self.advance_transfer(context, pulls, shard, can_propose)?;
+        }
+        Ok(())
+    }
+
+    fn advance_transfer(
+        &mut self,
+        context: &mut Context,
+        pulls: &mut Pulls,
+        shard: ShardId,
+        can_propose: bool,
+    ) -> Result<(), StoreError> {
+        let transfer = self.transfers.get_mut(&shard);
+        let Some(transfer) = transfer.filter(|transfer| transfer.open_pull.is_none()) else {
+            return Ok(());
+        };
+        transfer.poll_import(context, shard)?;
+        let purpose = transfer.purpose;
+        if context.now < transfer.next_attempt_at
+            || context.corrupt_cells.isolated_shards.contains(&shard)
+            || context.offered_shards.contains(&shard)
+            || (purpose == Purpose::Join && !context.can_take_part_in_join(shard))
         {
-            let transfers = self.transfers.iter_mut();
-            let (pulling, idle): (Vec<_>, Vec<_>) = transfers
-                .filter(|(_, transfer)| {
-                    transfer.purpose == purpose && transfer.is_importing == is_import
-                })
-                .partition(|(_, transfer)| transfer.open_pull.is_some());
-            let open_pulls = pulling
-                .iter()
-                .filter_map(|(_, transfer)| transfer.open_pull);
-            let mut busy_ids = Vec::from_iter(open_pulls.map(|(_, source_id)| source_id));
-            let max_count = if is_import {
-                MAX_IMPORT_COUNT
-            } else {
-                MAX_PULL_COUNT
-            };
-            for (shard, transfer) in idle {
-                if context.now < transfer.next_attempt_at
-                    || context.corrupt_cells.isolated_shards.contains(shard)
-                    || context.offered_shards.contains(shard)
-                    || (purpose == Purpose::Join && !context.can_take_part_in_join(*shard))
-                {
-                    continue;
-                }
-                if let Some(change) = transfer.find_proposal(context, *shard) {
-                    context.actions.push_back(Action::Propose(change));
-                    transfer.next_attempt_at = context.now + PROPOSAL_INTERVAL;
-                } else if transfer.end_position.is_none() {
-                    let query =
-                        (busy_ids.len() < max_count).then(|| build_first_query(context, *shard));
-                    let Some(query) = query.flatten() else {
-                        transfer.progressed_at = Some(context.now);
-                        continue;
-                    };
-                    if let Some(source_id) = transfer.select_source(context, *shard, &busy_ids) {
-                        busy_ids.push(source_id);
-                        transfer.open_pull = Some((context.now, source_id));
-                        pulls.start_pull(context, purpose, source_id, *shard, query);
-                    }
-                }
+            return Ok(());
+        }
+        let class = &mut self.classes[transfer.get_class_index()];
+        if let Some(change) = transfer.find_proposal(context, shard) {
+            if can_propose {
+                context.actions.push_back(Action::Propose(change));
+                transfer.next_attempt_at = context.now + PROPOSAL_INTERVAL;
             }
+            return Ok(());
+        }
+        if transfer.end_position.is_some() {
+            return Ok(());
+        }
+        if !class.has_slot(transfer.is_importing) {
+            transfer.progressed_at = Some(context.now);
+            class.waiting_shards.push_back(shard);
+        } else if let Some(query) = build_first_query(context, shard) {
+            if let Some(source_id) = transfer.select_source(context, shard, &class.busy_ids) {
+                class.busy_ids.push(source_id);
+                transfer.open_pull = Some((context.now, source_id));
+                pulls.start_pull(context, purpose, source_id, shard, query);
+            }
+        } else {
+            transfer.progressed_at = Some(context.now);
         }
         Ok(())
     }
 }
 
+impl PullClass {
+    fn has_slot(&self, is_import: bool) -> bool {
+        self.busy_ids.len()
+            < if is_import {
+                MAX_IMPORT_COUNT
+            } else {
+                MAX_PULL_COUNT
+            }
+    }
+}
+
 impl Transfer {
+    fn get_class_index(&self) -> usize {
+        get_class_index(self.purpose, self.is_importing)
+    }
+
     fn is_for(&self, purpose: Purpose, epoch: Epoch) -> bool {
         self.purpose == purpose && self.epoch == epoch
     }
@@ -372,6 +455,10 @@ pub fn list_blocking_nodes(context: &Context) -> BTreeSet<NodeId> {
         }
     }
     node_ids
+}
+
+fn get_class_index(purpose: Purpose, is_import: bool) -> usize {
+    2 * usize::from(purpose == Purpose::Copy) + usize::from(is_import)
 }
 
 /// Returns `None` while the store is writing the end of an import.

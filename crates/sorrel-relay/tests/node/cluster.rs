@@ -47,6 +47,8 @@ pub struct Cluster {
     pub paused: BTreeSet<u32>,
     /// These nodes handle at most that many peer messages per step. The others wait.
     pub message_limits: BTreeMap<u32, usize>,
+    /// The nodes run only in one of this many steps. A run handles about one bulk step of a pull.
+    pub steps_per_round: u32,
     /// The nodes that have told the gateway that they lag.
     pub lagging: BTreeSet<u32>,
     /// Drops the messages that match.
@@ -169,6 +171,7 @@ impl Cluster {
             blocked: BTreeSet::new(),
             paused: BTreeSet::new(),
             message_limits: BTreeMap::new(),
+            steps_per_round: 1,
             lagging: BTreeSet::new(),
             drop_filter: |_| false,
             link_delay: Duration::ZERO,
@@ -439,6 +442,9 @@ impl Cluster {
             self.in_flight.push((index, input));
         }
         self.now += STEP;
+        if !(self.now.as_millis()).is_multiple_of((STEP * self.steps_per_round).as_millis()) {
+            return;
+        }
         let mut busy = BTreeSet::new();
         let mut message_limits = self.message_limits.clone();
         for (index, input) in std::mem::take(&mut self.in_flight) {

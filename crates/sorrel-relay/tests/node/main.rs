@@ -22,6 +22,7 @@ mod rounds;
 mod seals;
 mod session;
 mod slots;
+mod slow_threads;
 mod starts;
 mod subscriptions;
 mod tokens;

@@ -89,6 +89,11 @@ impl Cluster {
         self.run_on_host(node_id, |host, _| host.extra_disk_latency = extra_latency);
     }
 
+    /// Makes the node's work take `factor` times as long as on a real CPU. With 0 it takes no time.
+    pub fn slow_down_cpu(&mut self, node_id: NodeId, factor: u32) {
+        self.run_on_host(node_id, |host, _| host.cpu.slowdown = factor);
+    }
+
     /// Empties the page cache, and delays every cold read.
     pub fn slow_down_reads(&mut self, node_id: NodeId, extra_latency: Duration) {
         self.run_on_host(node_id, |host, _| {
@@ -225,12 +230,13 @@ impl Cluster {
         self.map_service.is_available = is_available;
     }
 
-    /// Heals the network, restores the disks and the map service, and starts every process.
+    /// Heals the network, restores the disks, the CPUs and the map service, and starts every process.
     pub fn stop_faults(&mut self) {
         self.heal_network();
         self.set_map_service_available(true);
         for node_id in self.hosts.keys().copied().collect::<Vec<_>>() {
             self.restore_disk(node_id);
+            self.slow_down_cpu(node_id, 0);
             self.start_node(node_id);
         }
         for route in self.list_shared_routes() {

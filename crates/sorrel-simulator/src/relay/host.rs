@@ -11,6 +11,7 @@ use sorrel_store::{StoreError, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::frame::NodeId;
 
+use super::cpu::CpuBudget;
 use super::network::Address;
 use super::process::{Arrival, Process, open_store};
 use super::violation::Violation;
@@ -36,6 +37,7 @@ pub(super) struct Host {
     pub is_paused: bool,
     /// Without power a host drops packets. With power and no process it resets connections.
     pub has_power: bool,
+    pub cpu: CpuBudget,
     pub extra_disk_latency: Duration,
     pub extra_read_latency: Duration,
     /// The injected fault that makes an I/O error legitimate.
@@ -84,6 +86,7 @@ impl Host {
             process: None,
             is_paused: false,
             has_power: true,
+            cpu: CpuBudget::default(),
             extra_disk_latency: Duration::ZERO,
             extra_read_latency: Duration::ZERO,
             io_fault: None,
@@ -181,7 +184,7 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else {
             return;
         };
-        match process.run_step(world) {
+        match process.run_step(world, &mut self.cpu) {
             Ok(true) if must_keep_incarnation => {
                 world.report_violation(Violation::NeedlessIncarnation(self.node_id));
             }
@@ -199,7 +202,10 @@ impl Host {
                 *disk_event = Some(world.queue.schedule(delay, event));
             }
         }
-        let timeout_at = process.started_at + process.node.poll_timeout();
+        let timeout_at = match process.inbox.is_empty() {
+            true => process.started_at + process.node.poll_timeout(),
+            false => Duration::ZERO,
+        };
         self.schedule_wake(world, timeout_at.saturating_sub(world.get_now()));
     }
 
@@ -251,7 +257,8 @@ impl Host {
     }
 
     fn schedule_wake(&mut self, world: &mut World, delay: Duration) {
-        let delay = delay + world.draw_duration(WAKE_LATENCY);
+        let busy_duration = self.cpu.busy_until.saturating_sub(world.get_now());
+        let delay = delay.max(busy_duration) + world.draw_duration(WAKE_LATENCY);
         if (self.wake_event).is_none_or(|event| event.deadline > world.get_now() + delay) {
             world.queue.cancel(self.wake_event);
             self.wake_event = Some(world.queue.schedule(delay, Event::Wake(self.node_id)));

@@ -23,6 +23,7 @@ mod clients;
 mod cluster;
 mod command;
 mod convergence;
+mod cpu;
 mod damage;
 mod decoder;
 mod faults;

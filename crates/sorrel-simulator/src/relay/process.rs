@@ -14,6 +14,7 @@ use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::codec;
 use sorrel_wire::frame::{NodeId, decode_frames};
 
+use super::cpu::CpuBudget;
 use super::decoder::derive_relay_key;
 use super::host::Host;
 use super::links::{LinkEvent, Links};
@@ -95,9 +96,12 @@ impl Process {
     }
 
     /// Runs one iteration of the event loop. Returns whether the node proposed a new incarnation.
-    pub fn run_step(&mut self, world: &mut World) -> Result<bool, StoreError> {
+    pub fn run_step(&mut self, world: &mut World, cpu: &mut CpuBudget) -> Result<bool, StoreError> {
         let mut proposals = Vec::new();
-        while let Some(arrival) = self.inbox.pop_front() {
+        cpu.start_round(self.node.get_counters());
+        while let Some(arrival) =
+            (self.inbox).pop_front_if(|_| cpu.admit_arrival(self.node.get_counters()))
+        {
             match arrival {
                 Arrival::Packet(from, packet) => {
                     if let Some(event) = self.links.handle_packet(world, from, packet) {
@@ -112,8 +116,10 @@ impl Process {
         for peer in self.links.expire_dials(world.get_now()) {
             self.handle_link_event(world, peer, LinkEvent::Closed)?;
         }
+        self.node.set_inputs_waiting(!self.inbox.is_empty());
         self.node.flush(world.get_now() - self.started_at)?;
         self.perform_actions(world, &mut proposals)?;
+        cpu.finish_round(world.get_now(), self.node.get_counters());
 
         for change in &proposals {
             world.print_line(format_args!("{:?} proposes {change:?}", self.node_id));

@@ -119,6 +119,8 @@ pub enum FaultKind {
     RollbackWithDeclaredLoss,
     /// An operator truthfully declares that a disk was not restored.
     NotRestored,
+    /// The thread of one node or of all is up to 2,000 times slower, so that light traffic saturates it.
+    SlowCpu,
 }
 
 /// A seed selects these from a stream of their own.
@@ -185,6 +187,10 @@ pub fn run_schedule(options: &ScheduleOptions) -> Result<Statistics, Violation> 
     if options.fault_kinds.is_empty() && rng.random_ratio(1, 3) {
         schedule.fault_kinds.extend(MAJORITY_FAULT_KINDS);
     }
+    let mut rng = derive_rng(options.seed, "relay slow cpu", 0);
+    if options.fault_kinds.is_empty() && rng.random_ratio(1, 3) {
+        schedule.fault_kinds.push(FaultKind::SlowCpu);
+    }
     schedule.cluster.start_traffic();
     for round_index in 0..ROUND_COUNT {
         schedule.start_round()?;
@@ -240,7 +246,9 @@ impl Schedule {
         while fault_kinds.is_empty() {
             let kinds = FaultKind::value_variants().iter();
             let kinds = kinds.filter(|kind| {
-                !MAJORITY_FAULT_KINDS.contains(kind) && !RESTART_FAULT_KINDS.contains(kind)
+                !MAJORITY_FAULT_KINDS.contains(kind)
+                    && !RESTART_FAULT_KINDS.contains(kind)
+                    && **kind != FaultKind::SlowCpu
             });
             fault_kinds.extend(kinds.filter(|_| rng.random()));
         }
@@ -369,6 +377,17 @@ impl Schedule {
             FaultKind::SlowDisk => {
                 cluster.slow_down_disk(node_id, latency);
                 self.schedule_end(move |cluster| cluster.restore_disk(node_id));
+            }
+            FaultKind::SlowCpu => {
+                let factor = 2_000 >> rng.random_range(0..5);
+                let node_ids = match rng.random() {
+                    true => vec![node_id],
+                    false => Vec::from_iter(cluster.hosts.keys().copied()),
+                };
+                (node_ids.iter()).for_each(|id| cluster.slow_down_cpu(*id, factor));
+                self.schedule_end(move |cluster| {
+                    (node_ids.iter()).for_each(|id| cluster.slow_down_cpu(*id, 0));
+                });
             }
             FaultKind::SyncError => cluster.fail_next_sync(node_id),
             FaultKind::FullDisk => {

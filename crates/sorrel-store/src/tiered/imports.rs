@@ -5,6 +5,7 @@
 //! last run. A crash then keeps a prefix of the runs, after which the next import continues.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -54,7 +55,7 @@ enum WriterState {
 
 /// The result of a job.
 pub(super) struct ImportStep {
-    shard: ShardId,
+    pub shard: ShardId,
     import_id: u64,
     finished_runs: Vec<ImportedRun>,
     /// The writer, unless it has finished.
@@ -194,7 +195,7 @@ impl TieredStore {
         };
         let runs = std::mem::take(&mut import.finished_runs);
         self.discard_output(runs.into(), writer);
-        self.end_durable_imports();
+        self.end_durable_imports(shard..=shard);
     }
 
     /// For a shard whose deletion is logged next. No later record depends on its runs.
@@ -228,9 +229,9 @@ impl TieredStore {
         }
     }
 
-    /// Installs the finished runs, and ends the imports that are durable.
-    pub(super) fn advance_imports(&mut self) {
-        for (shard_id, import) in &mut self.imports.shards {
+    /// Installs the finished runs of `shards`, and ends those of their imports that are durable.
+    pub(super) fn advance_imports(&mut self, shards: impl RangeBounds<ShardId> + Clone) {
+        for (shard_id, import) in self.imports.shards.range_mut(shards.clone()) {
             let shard = &mut self.state.shards[usize::from(shard_id.0)];
             // A checkpoint would overwrite the shard's totals with those that it has frozen.
             while shard.frozen.is_none()
@@ -262,16 +263,17 @@ impl TieredStore {
                 import.manifest_number = self.manifest.started_count + 1;
             }
         }
-        self.end_durable_imports();
+        self.end_durable_imports(shards);
     }
 
     /// Apart from a deletion, nothing else ends an import.
-    fn end_durable_imports(&mut self) {
-        self.imports.shards.retain(|_, import| {
-            !matches!(import.writer, WriterState::Finished)
-                || !import.finished_runs.is_empty()
-                || import.manifest_number > self.manifest.durable_count
-        });
+    fn end_durable_imports(&mut self, shards: impl RangeBounds<ShardId>) {
+        let is_durable = |_: &ShardId, import: &mut Import| {
+            matches!(import.writer, WriterState::Finished)
+                && import.finished_runs.is_empty()
+                && import.manifest_number <= self.manifest.durable_count
+        };
+        (self.imports.shards.extract_if(shards, is_durable)).for_each(drop);
     }
 
     fn start_import_job(&mut self, shard: ShardId) {

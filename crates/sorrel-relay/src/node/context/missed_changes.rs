@@ -33,11 +33,17 @@ pub struct MissedChanges {
     absent_ids: Vec<NodeId>,
     /// A list continues until its holder has fetched it.
     lists: BTreeMap<(ShardId, NodeId), ChangeList>,
-    /// The last page of each list and its request, until the holder asks for the next page.
-    sent_pages: BTreeMap<(ShardId, NodeId), (RequestId, MissedPage)>,
+    sent_pages: BTreeMap<(ShardId, NodeId), SentPages>,
     discarded_lists: Vec<ChangeList>,
     /// In all lists, including the discarded ones.
     entry_count: usize,
+}
+
+/// The last two pages of a list. The holder asks for a page while it still fetches the previous one's cells.
+struct SentPages {
+    request_id: RequestId,
+    page: MissedPage,
+    earlier_mailboxes: Vec<MissedMailbox>,
 }
 
 #[derive(Default)]
@@ -130,21 +136,34 @@ impl Context {
         }
     }
 
-    /// Returns the page of the list of `node_id` that starts at `next_id`, and forgets the previous one.
-    /// A repeated request, and the first of a pull, which has no `next_id`, get the previous one again.
+    /// Returns the page of the list of `node_id` that starts at `next_id`. A repeated request gets its page
+    /// again. The first of a pull has no `next_id`, and gets what a failed pull may have left.
     pub fn get_missed_page(
         &mut self,
         (shard, node_id): (ShardId, NodeId),
         request_id: RequestId,
         next_id: Option<MailboxId>,
     ) -> MissedPage {
-        let page = match self.missed_changes.sent_pages.remove(&(shard, node_id)) {
-            Some((previous_id, page)) if next_id.is_none() || previous_id == request_id => page,
-            _ => self.take_missed_page(shard, node_id, next_id),
-        };
+        let sent_pages = &mut self.missed_changes.sent_pages;
+        match sent_pages.get(&(shard, node_id)) {
+            Some(sent) if next_id.is_none() => {
+                return MissedPage {
+                    mailboxes: [&sent.earlier_mailboxes[..], &sent.page.mailboxes].concat(),
+                    next_id: sent.page.next_id,
+                };
+            }
+            Some(sent) if sent.request_id == request_id => return sent.page.clone(),
+            _ => {}
+        }
+        let earlier = sent_pages.remove(&(shard, node_id));
+        let page = self.take_missed_page(shard, node_id, next_id);
         if page.next_id.is_some() {
-            let sent_pages = &mut self.missed_changes.sent_pages;
-            sent_pages.insert((shard, node_id), (request_id, page.clone()));
+            let sent = SentPages {
+                request_id,
+                page: page.clone(),
+                earlier_mailboxes: earlier.map(|sent| sent.page.mailboxes).unwrap_or_default(),
+            };
+            (self.missed_changes.sent_pages).insert((shard, node_id), sent);
         }
         page
     }

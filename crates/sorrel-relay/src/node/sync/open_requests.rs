@@ -10,12 +10,15 @@ use std::time::Duration;
 use sorrel_wire::frame::NodeId;
 
 use super::peer_windows::WindowId;
-use crate::message::{PeerMessage, RequestCheck, RequestId, SyncRequest};
+use crate::message::{PeerMessage, RequestCheck, RequestId, SyncQuery, SyncRequest};
 use crate::node::context::Context;
 use crate::node::interface::QueueStatus;
 
 /// A request is late after this time, which doubles with each of its losses.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
+
+/// The same for a page, which always waits for the peer's disk.
+const PAGE_CHECK_DELAY: Duration = Duration::from_secs(3);
 
 /// A peer that is not live gets this long to answer a check.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -143,6 +146,10 @@ impl OpenRequest {
     }
 
     fn is_late(&self, now: Duration) -> bool {
-        self.answered_at.is_none() && now >= self.sent_at + CHECK_DELAY * (1 << self.loss_count)
+        let delay = match self.request.query {
+            SyncQuery::Page(_) => PAGE_CHECK_DELAY,
+            _ => CHECK_DELAY * (1 << self.loss_count),
+        };
+        self.answered_at.is_none() && now >= self.sent_at + delay
     }
 }
