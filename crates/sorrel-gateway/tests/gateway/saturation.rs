@@ -52,6 +52,36 @@ fn assert_few_hedges(harness: &VirtualRouter) {
 }
 
 #[tokio::test]
+async fn confirms_every_write_that_half_of_the_nodes_decline() {
+    let mut harness = VirtualRouter::start(&[0; 6]).await;
+    harness.declining_node_count = 3;
+
+    let max_latency = run_load(&mut harness, |_, _| {});
+
+    assert!(max_latency < Duration::from_millis(100), "{max_latency:?}");
+    assert_eq!(
+        harness.request_counts[3..].iter().sum::<usize>(),
+        WRITE_COUNT
+    );
+}
+
+#[tokio::test]
+async fn sends_a_write_that_every_node_declines_to_six_of_them() {
+    let mut harness = VirtualRouter::start(&[0; 12]).await;
+    harness.declining_node_count = 12;
+    let id = harness.connect();
+
+    harness.send(id, 1, create_write(0, 1_000));
+    harness.run_ticks(20);
+
+    let [GatewayFrame::Forward(frame)] = &harness.take_frames(id)[..] else {
+        panic!("the write has no single answer");
+    };
+    assert_eq!(frame.body, DownstreamBody::Failure(Failure::Unavailable));
+    assert_eq!(harness.request_counts.iter().sum::<usize>(), 6);
+}
+
+#[tokio::test]
 async fn routes_the_excess_of_a_backlogged_link_to_other_nodes() {
     for node_count in [3, 12] {
         // As on a saturated machine, the other links take too long to show that one as slow.

@@ -32,6 +32,8 @@ pub struct VirtualRouter {
     pub has_alternating_delay: bool,
     /// The nodes answer the writes of the channels with a lower index as unavailable.
     pub unavailable_channel_count: u8,
+    /// The nodes with a lower index decline every write.
+    pub declining_node_count: usize,
     /// The time that each node takes to read a request. Pings wait behind those.
     pub read_durations: Vec<Duration>,
     read_until: Vec<Instant>,
@@ -64,6 +66,7 @@ impl VirtualRouter {
             busy_until: now,
             has_alternating_delay: false,
             unavailable_channel_count: 0,
+            declining_node_count: 0,
             read_durations: vec![Duration::ZERO; round_trips.len()],
             read_until: vec![now; round_trips.len()],
             paused_until: vec![now; round_trips.len()],
@@ -144,6 +147,14 @@ impl VirtualRouter {
                 *read_until = self.now.max(*read_until);
                 let (delay, answer) = match frame.unwrap() {
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
+                    GatewayLinkFrame::Forward(UpstreamFrame {
+                        tag,
+                        body: UpstreamBody::Write(..),
+                    }) if index < self.declining_node_count => {
+                        self.request_counts[index] += 1;
+                        let node_ids = Vec::new();
+                        (*round_trip, NodeLinkFrame::Redirect { tag, node_ids })
+                    }
                     GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
                         let work_s = codec::get_encoded_size(&body) as f64 / self.bytes_per_s;
                         self.busy_until =

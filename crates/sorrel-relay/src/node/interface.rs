@@ -202,7 +202,7 @@ pub enum GatewayEvent {
     Push(Tag, Push),
     /// Ends a write or a subscription.
     Failure(Tag, Failure),
-    /// Declines a subscription and names the replicas to try.
+    /// Declines a subscription and names the replicas to try, or declines a write and names none.
     Redirect(Tag, Vec<NodeId>),
     /// Answers a `Ping`.
     Pong,

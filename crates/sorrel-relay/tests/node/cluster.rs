@@ -55,6 +55,8 @@ pub struct Cluster {
     pub drop_filter: fn(&PeerMessage) -> bool,
     /// What a peer message takes beyond one step.
     pub link_delay: Duration,
+    /// Selects the links that have `link_delay`, by the indexes of their ends.
+    pub is_link_delayed: fn(u32, u32) -> bool,
     pub sent_bytes: usize,
     /// If set, receives the source, target and encoding of each message.
     pub recorded: Option<Vec<(u32, u32, Vec<u8>)>>,
@@ -175,6 +177,7 @@ impl Cluster {
             lagging: BTreeSet::new(),
             drop_filter: |_| false,
             link_delay: Duration::ZERO,
+            is_link_delayed: |_, _| true,
             sent_bytes: 0,
             recorded: None,
             links: BTreeSet::new(),
@@ -342,6 +345,10 @@ impl Cluster {
         match self.list_events(tag) {
             [GatewayEvent::Response(_, response)] => Ok(response.clone()),
             [GatewayEvent::Failure(_, failure)] => Err(*failure),
+            // As from a gateway that has no other node.
+            [GatewayEvent::Redirect(_, node_ids)] if node_ids.is_empty() => {
+                Err(Failure::Unavailable)
+            }
             events => panic!("unexpected events {events:?}"),
         }
     }
@@ -486,7 +493,7 @@ impl Cluster {
                     && !(self.drop_filter)(&message)
                 {
                     let input = Input::Peer(source_id, message);
-                    match self.link_delay.is_zero() {
+                    match self.link_delay.is_zero() || !(self.is_link_delayed)(index, peer) {
                         true => self.in_flight.push((peer, input)),
                         false => self
                             .delayed

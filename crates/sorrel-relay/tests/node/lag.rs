@@ -136,6 +136,27 @@ fn writes_continue_after_the_round_trip_has_grown_for_good() {
 }
 
 #[test]
+fn nodes_of_a_slow_zone_report_their_lag_on_a_quiet_relay() {
+    let config = ClusterConfig {
+        nodes: Vec::from_iter((0..6).map(|index| build_member(index, &(index / 2).to_string()))),
+        ..build_config(6, 3, 64)
+    };
+    let mut cluster = Cluster::start(&config, |_| {});
+    let indexes = Vec::from_iter(0..6);
+    run_load(&mut cluster, &indexes, SECOND);
+    cluster.link_delay = Duration::from_millis(300);
+    cluster.is_link_delayed = |left, right| (left < 2) != (right < 2);
+    run_load(&mut cluster, &indexes, SECOND);
+    cluster.run_for(5 * SECOND);
+    cluster.lagging.clear();
+
+    (0..6).for_each(|index| _ = cluster.start_append(index, MAILBOX, index..index + 1));
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.lagging, BTreeSet::from([0, 1]));
+}
+
+#[test]
 fn one_short_stall_moves_no_subscription() {
     let mut cluster = Cluster::start_three();
     let tag = subscribe(&mut cluster, 2);

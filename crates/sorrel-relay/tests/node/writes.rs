@@ -48,6 +48,26 @@ fn silent_minority_delays_no_write_and_silent_majority_fails_it() {
 }
 
 #[test]
+fn node_that_is_cut_off_from_the_majority_declines_writes_at_once() {
+    let mut cluster = Cluster::start_three();
+    cluster.isolate_node(0);
+    cluster.run_for(20 * SECOND);
+
+    let tags =
+        Vec::from_iter((0..100).map(|index| cluster.start_append(0, MAILBOX, index..index + 1)));
+    cluster.run_for(Duration::from_millis(10));
+
+    let is_declined =
+        |tag: &&_| cluster.list_events(**tag) == [GatewayEvent::Redirect(**tag, vec![])];
+    // One write may start the next dial.
+    assert!(tags.iter().filter(is_declined).count() >= 99);
+    assert!(cluster.count_cells(0) <= 1);
+    cluster.blocked.clear();
+    cluster.wait_until_healthy();
+    cluster.store_cells(0, MAILBOX, 100..101);
+}
+
+#[test]
 fn resends_a_write_that_a_broken_link_lost() {
     let mut cluster = Cluster::start_three();
     cluster.kill_node(2);

@@ -44,7 +44,7 @@ fn wiped_node_and_target_of_a_move_fetch_every_cell_in_pages() -> TestResult {
     let mut cluster = start_filled_cluster(0)?;
     cluster.set_message_filter(Some(|_, _, message| {
         !matches!(message, PeerMessage::SyncRequest(request)
-            if matches!(request.query, SyncQuery::Exchange { .. }))
+            if matches!(&request.query, SyncQuery::Exchange { fetch, .. } if !fetch.is_empty()))
     }));
     cluster.wipe_disk(C);
     cluster.start_node(C);

@@ -174,12 +174,13 @@ impl LinkProbes {
     }
 
     /// Expires the measurements, and returns whether to send a probe.
-    fn handle_tick(&mut self, now: Duration, is_store_stalled: bool) -> bool {
+    fn handle_tick(&mut self, now: Duration, is_store_stalled: bool, needs_sample: bool) -> bool {
         if self.unanswered_since.is_none() {
             (self.sample).take_if(|sample| now >= sample.received_at + SAMPLE_LIFETIME);
         }
         // The end of a backlog must be noticed even if the link has fallen quiet.
         let is_due = is_store_stalled
+            || (needs_sample && self.sample.is_none() && self.unanswered_since.is_none())
             || self.unprobed_message_count >= MESSAGES_PER_PROBE
             || self.find_backlog(now) > Some(LAG_MARGIN);
         if is_due {
@@ -204,7 +205,12 @@ impl Context {
         self.lag.is_lagging = find_lower_median(comparisons) == Some(true);
         self.lag.notified_ids.clear();
         let is_stalled = self.lag.is_store_stalled();
-        for node_id in (self.peers).select_by_probes(|link| link.handle_tick(now, is_stalled)) {
+        // A quiet link renews its sample only if it is slow, which would bias the median.
+        let needs_samples = backlog > LAG_MARGIN;
+        let is_due = |link: &mut LinkProbes, is_live| {
+            link.handle_tick(now, is_stalled, needs_samples && is_live)
+        };
+        for node_id in self.peers.select_by_probes(is_due) {
             let probe = LinkProbe {
                 sent_at: now,
                 backlog,
@@ -212,6 +218,11 @@ impl Context {
             };
             self.send_message(node_id, PeerMessage::Probe(probe));
         }
+    }
+
+    /// Returns whether this node is far behind most of its peers.
+    pub fn is_lagging(&self) -> bool {
+        self.lag.is_lagging
     }
 
     /// Returns whether this node lags, and another replica of `shard` can push its cells sooner.

@@ -111,6 +111,11 @@ impl Peers {
         self.peers.get(&node_id).is_some_and(|peer| peer.is_down)
     }
 
+    /// Returns whether the peer is down, and a message to it would not start another dial.
+    pub fn is_down_and_dialed(&self, node_id: NodeId, now: Duration) -> bool {
+        (self.peers.get(&node_id)).is_some_and(|peer| peer.is_down && !peer.is_dial_due(now))
+    }
+
     pub fn find_probes(&self, node_id: NodeId) -> Option<&LinkProbes> {
         Some(&self.peers.get(&node_id)?.probes)
     }
@@ -119,10 +124,18 @@ impl Peers {
         self.peers.values().map(|peer| &peer.probes)
     }
 
-    /// Calls `update` for every peer, and returns those for which it returns true.
-    pub fn select_by_probes(&mut self, update: impl Fn(&mut LinkProbes) -> bool) -> Vec<NodeId> {
+    /// Calls `update` for every peer, and returns those for which it returns true. Its second
+    /// argument is whether the peer is live.
+    pub fn select_by_probes(
+        &mut self,
+        update: impl Fn(&mut LinkProbes, bool) -> bool,
+    ) -> Vec<NodeId> {
         let peers = self.peers.iter_mut();
-        (peers.filter_map(|(id, peer)| update(&mut peer.probes).then_some(*id))).collect()
+        peers
+            .filter_map(|(id, peer)| {
+                update(&mut peer.probes, peer.live_since.is_some()).then_some(*id)
+            })
+            .collect()
     }
 
     pub fn set_space_level(&mut self, node_id: NodeId, level: SpaceLevel) {
@@ -258,9 +271,13 @@ impl Peer {
         self.heard_at.is_some()
     }
 
+    fn is_dial_due(&self, now: Duration) -> bool {
+        matches!(self.link, Link::Closed { retry_at } if now >= retry_at)
+    }
+
     /// Returns whether the caller should dial now.
     pub fn start_connecting(&mut self, now: Duration) -> bool {
-        let is_due = matches!(self.link, Link::Closed { retry_at } if now >= retry_at);
+        let is_due = self.is_dial_due(now);
         if is_due {
             self.link = Link::Connecting;
         }

@@ -109,12 +109,18 @@ impl Forwarder {
                     self.fail_exchange(context, exchange, failure);
                 }
             }
-            GatewayEvent::Redirect(tag, replica_ids) => {
-                if let Some(Exchange::Subscription(id)) = tunnel.remove_exchange(tag) {
+            GatewayEvent::Redirect(tag, replica_ids) => match tunnel.remove_exchange(tag) {
+                Some(Exchange::Subscription(id)) => {
                     self.subscriptions.remove(&id);
                     self.redirect_subscription(context, id, &replica_ids);
                 }
-            }
+                // Another first node has another counterpart.
+                Some(Exchange::Write(write)) => {
+                    let (gateway_id, tag) = write.requester;
+                    context.send_event(gateway_id, GatewayEvent::Redirect(tag, Vec::new()));
+                }
+                None => {}
+            },
             GatewayEvent::Pong | GatewayEvent::Lagging => {}
         }
     }
