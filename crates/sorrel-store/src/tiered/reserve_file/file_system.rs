@@ -87,7 +87,7 @@ impl FileSystem for ReservingFileSystem {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        self.reserve.file_system.get_available_bytes()
+        self.reserve.get_available_bytes()
     }
 }
 
@@ -134,7 +134,7 @@ impl File for ReservingFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.inner.set_length(length)
+        (self.reserve).retry_write(None, self.class, || self.inner.set_length(length))
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -6,13 +6,15 @@
 //! They therefore move in small steps, and a removed file stays allocated while the reserve needs it.
 
 mod file_system;
+mod quota;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 
 use self::file_system::ReservingFileSystem;
+use self::quota::is_quota_exceeded;
 use crate::executor::lock_mutex;
 use crate::fs::{Access, BLOCK_BYTES, File, FileSystem, is_disk_full, sync_or_fail};
 
@@ -57,6 +59,7 @@ pub(super) struct ReserveFile {
     manifest_bytes: AtomicU64,
     /// What the running flush has yet to write.
     flush_bytes: AtomicU64,
+    is_at_quota: AtomicBool,
 }
 
 /// Determines how far a write may shrink the reserve. Each class may use more than the previous one.
@@ -104,6 +107,7 @@ impl ReserveFile {
             lost_bytes: AtomicU64::new(0),
             manifest_bytes: AtomicU64::new(0),
             flush_bytes: AtomicU64::new(0),
+            is_at_quota: AtomicBool::new(false),
         })
     }
 
@@ -149,6 +153,7 @@ impl ReserveFile {
     pub fn can_grow(&self, free_bytes: u64) -> bool {
         self.get_length() > self.max_bytes && self.retained_bytes.load(Ordering::Relaxed) > 0
             || (free_bytes > 0 && self.file_bytes.load(Ordering::Relaxed) < self.max_bytes)
+            || self.is_at_quota()
     }
 
     pub fn get_manifest_bytes(&self) -> u64 {
@@ -267,7 +272,11 @@ impl ReserveFile {
         // A truncation within a hole frees nothing.
         while retained.allocated_bytes == previous_bytes {
             length = length.saturating_sub(byte_count) / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-            retained.file.set_length(length)?;
+            match self.record_result(retained.file.set_length(length)) {
+                // Closing the file frees all of it.
+                Err(error) if is_quota_exceeded(&error) => length = 0,
+                result => result?,
+            }
             retained.allocated_bytes = match length {
                 0 => 0,
                 _ => retained.file.get_allocated_bytes()?.min(previous_bytes),
@@ -282,10 +291,10 @@ impl ReserveFile {
 
     fn grow_file(&self, files: &mut Files) -> io::Result<()> {
         let mut allocate_free_space = || {
-            let file = match &files.file {
-                Some(file) => file,
-                None => files.file.insert(self.open_or_create_file()?),
-            };
+            if self.is_at_quota() {
+                self.probe_quota(files)?;
+            }
+            let file = self.get_or_open_file(files)?;
             let length = file.get_length()?;
             self.file_bytes.store(length, Ordering::Relaxed);
             let max_length = length.saturating_add(self.file_system.get_available_bytes()?);
@@ -299,19 +308,23 @@ impl ReserveFile {
             }
             Ok(())
         };
-        match allocate_free_space() {
+        match self.record_result(allocate_free_space()) {
             Err(error) if is_disk_full(&error) => Ok(()),
             result => result,
         }
     }
 
-    fn open_or_create_file(&self) -> io::Result<Arc<dyn File>> {
-        match self.file_system.open_file(FILE_NAME, Access::Direct) {
+    fn get_or_open_file(&self, files: &mut Files) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = &files.file {
+            return Ok(file.clone());
+        }
+        let file = match self.file_system.open_file(FILE_NAME, Access::Direct) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.file_system.create_file(FILE_NAME)
             }
             result => result,
-        }
+        };
+        Ok(files.file.insert(file?).clone())
     }
 
     /// Frees up to about `byte_count` bytes for a write of `class`, and returns how many.
@@ -329,17 +342,16 @@ impl ReserveFile {
         if spare_bytes <= remaining_bytes {
             return Ok(0);
         }
-        let byte_count = byte_count.min(spare_bytes);
+        // At a quota each release may replace the file.
+        let min_bytes = u64::from(self.is_at_quota()) * self.get_step_bytes();
+        let byte_count = byte_count.max(min_bytes).min(spare_bytes);
         let freed_bytes = self.shrink_retained_file(files, byte_count)?;
         let length = self.file_bytes.load(Ordering::Relaxed);
-        let Some(file) = (files.file.as_ref()).filter(|_| freed_bytes == 0 && length > 0) else {
+        if freed_bytes > 0 || length == 0 {
             return Ok(freed_bytes);
-        };
-        let new_length = length.saturating_sub(byte_count);
-        file.set_length(new_length)?;
-        self.file_bytes.store(new_length, Ordering::Relaxed);
-        // A journaling file system reuses the blocks only once the truncation is durable.
-        file.sync_data().map(|()| length - new_length)
+        }
+        self.shrink_file(files, length.saturating_sub(byte_count))?;
+        Ok(length - self.file_bytes.load(Ordering::Relaxed))
     }
 
     fn record_write(&self, byte_count: usize, class: WriteClass) {
@@ -357,7 +369,7 @@ impl ReserveFile {
             .write_lock
             .read()
             .unwrap_or_else(PoisonError::into_inner);
-        write()
+        self.record_result(write())
     }
 
     /// Repeats `write` while it finds the disk full and the reserve can shrink. `target` is its file
@@ -393,6 +405,8 @@ impl ReserveFile {
             let expected_bytes = kept_bytes.saturating_add(released_bytes);
             kept_bytes = count_kept_bytes()?;
             match expected_bytes.saturating_sub(kept_bytes) {
+                // The free space of the volume shows no loss within a quota.
+                _ if self.is_at_quota() => {}
                 0 => release_bytes = RELEASE_OVERHEAD_BYTES,
                 lost_bytes => drop(self.lost_bytes.fetch_add(lost_bytes, Ordering::Relaxed)),
             }
@@ -401,7 +415,9 @@ impl ReserveFile {
             }
         }
         // Any other program would take what the write has left.
-        self.grow_file(files)?;
+        if !self.is_at_quota() {
+            self.grow_file(files)?;
+        }
         result
     }
 }
