@@ -33,6 +33,7 @@ mod server;
 mod shedding;
 mod slot_table;
 mod token_bucket;
+mod upload_order;
 mod worker;
 mod write_window;
 

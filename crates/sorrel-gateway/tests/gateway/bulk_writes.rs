@@ -84,3 +84,31 @@ async fn takes_the_longer_ticks_of_a_loaded_node_for_no_queue() {
     }
     assert!(answered_count > 8_000, "answered_count={answered_count}");
 }
+
+#[tokio::test]
+async fn concurrent_uploads_finish_one_after_another_without_a_failed_write() {
+    const WRITE_COUNT: u64 = 3_000;
+    let mut harness = VirtualRouter::start(&[0]).await;
+    (harness.service_time, harness.bytes_per_s) = (SERVICE_TIME, 25e6);
+    // Each with its sent and answered writes.
+    let mut uploads = Vec::from_iter((0..25).map(|_| (harness.connect(), 0, 0)));
+    let (started_at, mut durations) = (harness.now, Vec::new());
+    while !uploads.is_empty() {
+        uploads.retain_mut(|(id, sent_count, answered_count)| {
+            *answered_count += harness.take_frames(*id).len() as u64;
+            // As in TCP's slow start, up to 3 MiB.
+            let max_open_count = (*answered_count + 1).min(48);
+            while *sent_count < WRITE_COUNT.min(*answered_count + max_open_count) {
+                *sent_count += 1;
+                harness.send(*id, *sent_count, create_write(0, UPLOAD_WRITE_BYTES));
+            }
+            durations.extend((*answered_count == WRITE_COUNT).then(|| harness.now - started_at));
+            *answered_count < WRITE_COUNT
+        });
+        harness.run_ticks(1);
+    }
+
+    assert_eq!(harness.get_metric("failed_writes_total"), 0);
+    let [first, tenth, last] = [0, 9, 24].map(|index| durations[index]);
+    assert!(first < last / 6 && tenth < last * 5 / 6, "{durations:?}");
+}

@@ -1,7 +1,7 @@
 //! The memory and the pace of a device's messages.
 
 use bytes::Bytes;
-use sorrel_gateway::Directive;
+use sorrel_gateway::{Directive, TICK_INTERVAL};
 use sorrel_wire::frame::{MAX_MESSAGE_BYTES, UpstreamBody};
 use sorrel_wire::shared::{MaskKey, SHARED_BODY_BYTES, SHARED_ENTRY_BYTES, SharedBodies};
 
@@ -80,5 +80,32 @@ async fn frees_a_long_message_although_its_small_requests_stay_open() {
     assert_eq!(
         (harness.request_counts[0], harness.take_frames(id).len()),
         (2, 0)
+    );
+}
+
+#[tokio::test]
+async fn one_blob_to_a_large_group_makes_no_heavy_sender_but_a_series_does() {
+    let mut harness = VirtualRouter::start(&[0]).await;
+    harness.service_time = 20 * TICK_INTERVAL;
+    let (light_id, id) = (harness.connect(), harness.connect());
+    let mut paced_counts = Vec::new();
+    for blob_index in 0..4 {
+        for tick_index in 0..30 {
+            harness.send(light_id, blob_index * 30 + tick_index, create_write(0, 100));
+            if tick_index == 0 && blob_index > 0 {
+                let frames = (0..11).flat_map(|tag| encode_shared_write(tag, tag == 10));
+                (harness.router).handle_device_message(id, frames.collect(), harness.now);
+            }
+            harness.poll_directive(id);
+            harness.run_ticks(1);
+        }
+        paced_counts.push(harness.get_metric("paced_writes_total"));
+        if paced_counts.last() != Some(&0) {
+            break;
+        }
+    }
+    assert!(
+        matches!(paced_counts[..], [0, 0, .., (1..)]),
+        "{paced_counts:?}"
     );
 }
