@@ -31,6 +31,8 @@ The [merges](../decisions/merge-backlog.md) and the [gateways](../decisions/gate
 While inputs wait, the steps that no device waits for spend a credit that live traffic earns: nominally an eighth of the thread, and at least one step per tick. A slow pull is followed by a pause of its own length.
 A returning replica with fewer cells gets 60 s to pull first. A finished majority read drops its other pulls.
 
+That left the feedback itself in place. [32.4](bug-32.4-pulls-restart-without-progress.md) has since replaced the repeated requests by checks.
+
 **Test.** `sorrel-relay/tests/node/overload.rs`.
 
 | Scenario, with mailboxes of 10,000 cells | Before | Limit |

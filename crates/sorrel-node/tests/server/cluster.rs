@@ -167,6 +167,12 @@ impl Gateway {
         }
         match self.received.pop_front() {
             Some(NodeLinkFrame::Forward(frame)) if frame.tag == self.tag => frame.body,
+            // A gateway without another node fails a declined write.
+            Some(NodeLinkFrame::Redirect { tag, node_ids })
+                if tag == self.tag && node_ids.is_empty() =>
+            {
+                DownstreamBody::Failure(Failure::Unavailable)
+            }
             frame => panic!("unexpected frame {frame:?}"),
         }
     }
