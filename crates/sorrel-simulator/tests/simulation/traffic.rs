@@ -372,3 +372,26 @@ fn late_and_failed_writes_at_most_double_the_control_cells() {
         "count={count} usual_count={usual_count}"
     );
 }
+
+#[test]
+fn late_writes_in_a_group_of_50_cause_at_most_one_control_cell_per_two_copies() {
+    const BLOB_COUNT: usize = 100;
+    let mut simulation = Simulation::from_seed(1);
+    let devices = simulation.create_sized_group(50);
+    simulation.run_for(30 * MINUTE);
+    let initial_count = simulation.get_relay_traffic().appended.control_cells;
+    simulation.set_fault_rates(FaultRates {
+        max_request_delay: 4 * SECOND,
+        ..Default::default()
+    });
+
+    for &sender in devices[..10].iter().cycle().take(BLOB_COUNT) {
+        simulation.send_blobs(sender, 1, 300);
+        simulation.run_for(SECOND / 10);
+    }
+    simulation.run_for(MINUTE);
+
+    let count = (simulation.get_relay_traffic().appended.control_cells - initial_count) as usize;
+    assert!(count <= BLOB_COUNT * 49 / 2, "count={count}");
+    simulation.run_until_converged();
+}
