@@ -5,22 +5,8 @@ import shutil
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, sync_devices
-from harness.processes import SORREL, require, run_command
-
-
-def get_notes_directory(device):
-    path = device.directory.with_name(f"{device.name}-notes")
-    path.mkdir(exist_ok=True)
-    return path
-
-
-def sync_notes(device, *arguments, check=True):
-    options = ["--device", device.directory, "--notes", get_notes_directory(device), *arguments]
-    return run_command(SORREL.with_name("sorrel-notes"), *options, "--settle-time=0s", check=check)
-
-
-def write_note(device, name, text):
-    (get_notes_directory(device) / name).write_text(text)
+from harness.notes import get_notes_directory, sync_notes, write_note
+from harness.processes import require
 
 
 def read_notes(device):
