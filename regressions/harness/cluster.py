@@ -77,10 +77,11 @@ class Cluster:
         for process in processes:
             process.wait(SETUP_TIMEOUT_S)
 
-    def start_all(self) -> Self:
+    def start_all(self, *form_options: str) -> Self:
         """Starts all nodes and gateways, and forms the cluster unless it has a control group."""
         self.start_processes(*self.nodes, *self.gateways)
-        self.run_command("form", f"--grace={SETUP_TIMEOUT_S}s", f"--timeout={SETUP_TIMEOUT_S}s")
+        timeouts = [f"--grace={SETUP_TIMEOUT_S}s", f"--timeout={SETUP_TIMEOUT_S}s"]
+        self.run_command("form", *timeouts, *form_options)
         self.wait_until_healthy()
         return self
 

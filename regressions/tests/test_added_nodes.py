@@ -23,7 +23,9 @@ def test_interrupted_add_node_can_be_repeated_or_undone(root, command, has_trigg
             shutil.rmtree(cluster.directory / name)
             shutil.copytree(backup_directory / name, cluster.directory / name)
         cluster.start_processes(*founders)
-        run_command(cluster.program, "cluster", "form", "--dir", backup_directory)
+        run_command(
+            cluster.program, "cluster", "form", "--no-other-nodes", "--dir", backup_directory
+        )
         require(len(cluster.get_status()["nodes"]) == 3, "the map has node-3")
 
     result = cluster.run_command(command, *([3] if command == "remove" else arguments), check=False)

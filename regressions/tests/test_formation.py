@@ -7,8 +7,8 @@ import time
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group
-from harness.processes import SETUP_TIMEOUT_S, SORREL, require_condition, wait_until
+from harness.devices import Session, create_group, decode_blobs, select_events
+from harness.processes import SETUP_TIMEOUT_S, SORREL, require, require_condition, wait_until
 
 REFUSAL = "most nodes have never served in this cluster"
 
@@ -79,7 +79,7 @@ def test_redeployment_from_a_backup_starts_no_group(root, has_outdated_node, is_
 
     assert REFUSAL in result.stderr
     assert cluster.list_control_nodes("leader") == []
-    cluster.run_command("recover")
+    cluster.run_command("recover", "--no-other-nodes")
     cluster.wait_until_healthy()
 
 
@@ -150,3 +150,45 @@ def test_upgraded_nodes_of_two_histories_start_a_group(root, previous_release):
         )
 
     assert wait_until(lambda: cluster.get_status()["healthy"], SETUP_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("command", ["form", "recover"])
+def test_command_from_an_outdated_directory_hides_no_sent_blob(root, has_trigger, command):
+    """The three founders hold one replica of each shard. The control omits `command`."""
+    cluster = Cluster(root, "aaa", ["--shards", 8], gateway_count=2)
+    current_directory = cluster.directory
+    backup_directory = shutil.copytree(cluster.directory, root / "backup")
+    founders, added_nodes = list(cluster.start_all().nodes), cluster.add_nodes("bbcc")
+    cluster.start_processes(*added_nodes)
+    wait_until(
+        lambda: all(cluster.get_metric(n, "voting_shards") for n in added_nodes), SETUP_TIMEOUT_S
+    )
+    cluster.wait_until_healthy()
+    phone, laptop = create_group(cluster, "phone laptop")
+    cluster.network.partition_hosts([*founders, "gateway-0"], [*added_nodes, "gateway-1"])
+    cluster.stop_processes(*founders, *cluster.gateways)
+
+    cluster.directory = backup_directory
+    cluster.start_processes(*founders, "gateway-0")
+    wait_until(lambda: len(cluster.list_node_values("log_position")) == 3, SETUP_TIMEOUT_S)
+    if has_trigger:
+        result = cluster.run_command(command, check=False)
+    with Session(phone) as phone_session, Session(laptop) as laptop_session:
+        sessions = (phone_session, laptop_session)
+        wait_until(lambda: all(s.get_sync_state() == "synced" for s in sessions), 30)
+    entry_count = laptop.get_status()["inbox"]
+    is_sent = phone.try_send(b"note", 15)
+
+    # The laptop's next connection reaches the other gateway.
+    cluster.stop_processes("gateway-0")
+    cluster.directory = current_directory
+    cluster.start_processes("gateway-1")
+    require(
+        wait_until(lambda: cluster.is_healthy("gateway-1"), SETUP_TIMEOUT_S),
+        "gateway-1 is unhealthy",
+    )
+    is_synced, inbox = laptop.receive_inbox(30)
+    new_entries = inbox[entry_count:]
+    is_told = decode_blobs(new_entries) == [b"note"] or select_events(new_entries, "lost")
+    assert not (is_sent and is_synced) or is_told, f"inbox={inbox}"
+    assert not has_trigger or "--no-other-nodes" in result.stderr

@@ -68,7 +68,7 @@ def rebuild_relay_from_backup(root, has_trigger):
     cluster.stop_processes(*cluster.processes)
     shutil.rmtree(cluster.directory)
     shutil.copytree(backup, cluster.directory)
-    cluster.start_all()
+    cluster.start_all("--no-other-nodes")
     # After relay data loss, `sent` needs an answer of every member.
     Session(laptop)
     return cluster, phone

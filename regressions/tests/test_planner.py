@@ -213,7 +213,7 @@ def test_short_stop_does_not_count_as_a_death(root, has_trigger):
 
 
 def test_crash_looping_node_is_replaced(root, has_trigger, timeout_s):
-    cluster = Cluster(root, "aaaaa", ["--replace-after", "15s"]).start_all()
+    cluster = Cluster(root, "aaaaa", ["--replace-after", "15s", "--shards", 64]).start_all()
 
     cluster.stop_processes("node-4")
 
@@ -224,7 +224,7 @@ def test_crash_looping_node_is_replaced(root, has_trigger, timeout_s):
 
 
 def test_crash_looping_node_does_not_block_the_replacement_of_another(root, has_trigger, timeout_s):
-    cluster = Cluster(root, "a" * 6, ["--replace-after", "15s"]).start_all()
+    cluster = Cluster(root, "a" * 6, ["--replace-after", "15s", "--shards", 64]).start_all()
     retire_key_of_node(cluster, "node-5")
     if has_trigger:
         run_crash_loop(cluster, "node-5", 10)

@@ -5,6 +5,7 @@ import tomllib
 
 from harness.cluster import Cluster
 from harness.isolation import ROUTER_ADDRESS
+from harness.operator import copy_directory, read_files
 
 NEW_ADDRESS = f"{ROUTER_ADDRESS}:7600"
 
@@ -36,3 +37,17 @@ def test_refresh_keeps_the_notifier_address_of_the_running_gateways(root, has_tr
     assert config["notifier_address"] == NEW_ADDRESS
     if result.returncode:
         assert "notifier_address" in result.stderr
+
+
+def test_backup_from_before_a_removal_is_refused_until_that_is_repeated(root):
+    cluster = Cluster(root, "abca", ["--shards", 8]).start_all()
+    backup = copy_directory(cluster.directory, root / "backup")
+    cluster.run_command("remove", 0)
+    cluster.directory, files = backup, read_files(backup)
+
+    result = cluster.run_command("rotate-key", "start", check=False)
+
+    assert "lacks the removal of node-0" in result.stderr
+    assert read_files(backup) == files
+    cluster.run_command("remove", 0)
+    cluster.run_command("rotate-key", "start")

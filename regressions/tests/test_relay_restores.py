@@ -83,7 +83,7 @@ def test_one_rotation_supersedes_the_keys_that_a_backup_lacks(root, has_trigger)
 
     cluster.stop_processes(*cluster.nodes, *cluster.gateways)
     cluster.directory = backup
-    cluster.start_all()
+    cluster.start_all("--no-other-nodes")
     Session(phone)
     if has_trigger:
         require_condition(

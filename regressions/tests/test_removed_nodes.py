@@ -89,6 +89,6 @@ def test_gateway_follows_a_restored_cluster_that_uses_removed_ids(root, has_trig
     shutil.copytree(backup_directory, cluster.directory)
     require_condition(lambda: not cluster.is_healthy("gateway-0"), "the gateway has a node")
     cluster.start_processes(*founders)
-    cluster.run_command("form")
+    cluster.run_command("form", "--no-other-nodes")
 
     assert wait_until(lambda: cluster.is_healthy("gateway-0"), min(timeout_s, 200))

@@ -13,7 +13,7 @@ use super::client::{
     CallError, Client, QUERY_TIMEOUT, get_survey_interval, list_member_targets, list_targets,
     list_unknown_peers,
 };
-use super::formation::{declare_lost, exclude_unwritable_nodes};
+use super::formation::{declare_lost, exclude_unwritable_nodes, requires_operator};
 use super::protocol::{Outcomes, Recovery, Request, Response};
 use super::{ClusterStatus, DirectoryRecord, Refusal};
 use sorrel_relay::MemberConfig;
@@ -37,6 +37,7 @@ const FOUNDERS_PER_ABSENCE: usize = 4;
 pub struct Operator {
     client: Client,
     seeds: Vec<MemberConfig>,
+    may_lack_nodes: bool,
 }
 
 /// Why an operation failed.
@@ -75,6 +76,12 @@ pub enum OperatorError {
     #[error("the cluster is not new: node_id={} was added to it", .0.0)]
     NotNew(NodeId),
 
+    /// Nodes that neither the operator nor the answering ones know of may be running.
+    #[error(
+        "most nodes have never served in this cluster, and this directory may lack nodes that were added to it"
+    )]
+    MayLackNodes,
+
     /// A node refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -84,7 +91,21 @@ impl Operator {
     /// `connector` needs operator credentials. Any one of `seeds` leads to the other nodes.
     pub fn new(connector: LinkConnector, seeds: Vec<MemberConfig>) -> Self {
         let client = Client::new(connector);
-        Self { client, seeds }
+        Self {
+            client,
+            seeds,
+            may_lack_nodes: false,
+        }
+    }
+
+    /// With `may_lack_nodes`, the seeds may be from before an addition. It then starts no control group
+    /// among nodes that have mostly never served, since those cannot name the added ones either.
+    #[must_use]
+    pub fn set_may_lack_nodes(self, may_lack_nodes: bool) -> Self {
+        Self {
+            may_lack_nodes,
+            ..self
+        }
     }
 
     /// Asks every node for its status. A replica that does not answer makes the result unhealthy.
@@ -180,6 +201,14 @@ impl Operator {
         let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
         exclude_unwritable_nodes(&mut reports, lost_ids);
         let map = map.ok_or_else(|| self.explain_silence())?;
+        if self.may_lack_nodes && requires_operator(&map, &reports) {
+            let mut silent_ids = Vec::from_iter(seeds.iter().map(|(node_id, _)| *node_id));
+            silent_ids.retain(|id| !reports.contains_key(id) && !lost_ids.contains(id));
+            return Err(match silent_ids.is_empty() {
+                true => OperatorError::MayLackNodes,
+                false => Refusal::Unreachable(silent_ids).into(),
+            });
+        }
         let mut member_ids = list_unknown_peers(&map, &reports);
         member_ids.extend(map.list_nodes().map(|(node_id, _)| node_id));
         let lost_ids = lost_ids | &(removed_ids & &member_ids);

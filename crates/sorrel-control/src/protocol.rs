@@ -96,7 +96,7 @@ pub enum Refusal {
     /// These nodes may have been redeployed, and be cut off from nodes that they do not know.
     #[error(
         "most nodes have never served in this cluster; run `sorrel cluster form` if it is new, and \
-         otherwise `sorrel cluster recover` from the current operator directory"
+         otherwise `sorrel cluster recover --no-other-nodes` from the current operator directory"
     )]
     NotFormed,
 }

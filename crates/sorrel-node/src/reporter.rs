@@ -119,6 +119,10 @@ impl Reporter {
         Some(quorums)
     }
 
+    pub fn is_disk_stalled(&self, now: Duration) -> bool {
+        self.disk_monitor.is_stalled(now)
+    }
+
     pub fn build_status<S: Store + 'static>(
         &mut self,
         node: &Node<S>,

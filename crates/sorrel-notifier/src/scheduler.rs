@@ -199,7 +199,8 @@ impl<Target> Scheduler<Target> {
                 }
             }
             PushResult::Retry(min_delay) | PushResult::RetryUnlessReplaced(min_delay) => {
-                let backoff = Duration::from_secs(4u64.pow(failure_count));
+                // After the last attempt, it would delay only the pushes of later requests.
+                let backoff = Duration::from_secs(4u64.pow(failure_count)) * u32::from(can_retry);
                 endpoint.blocked_until = match result {
                     PushResult::Retry(_) => now + backoff.max(min_delay),
                     _ => now + backoff,
@@ -334,6 +335,15 @@ mod tests {
             list_push_times(&request_times, || PushResult::Gone),
             [0, 3_600_001]
         );
+    }
+
+    #[test]
+    fn dropped_push_delays_no_later_request() {
+        let mut results =
+            [PushResult::Retry(Duration::ZERO); MAX_ATTEMPT_COUNT as usize].into_iter();
+        let get_result = || results.next().unwrap_or(PushResult::Accepted);
+        let push_times = list_push_times(&[0, 400_000], get_result);
+        assert_eq!(push_times[5..], [341_000, 400_000]);
     }
 
     #[test]

@@ -177,6 +177,8 @@ pub struct Heartbeat {
     pub shared_summary: Summary,
     /// The same for each of these shards, in order, if they have changed since its last heartbeat.
     pub shard_summaries: Vec<Summary>,
+    /// Those of these shards in which it does not vote, or all while its disk is stalled. Ascending.
+    pub abstained_shards: Vec<ShardId>,
     /// Its generation, for the receiver to store. `None` until it knows that it has no higher one.
     pub generation: Option<Generation>,
     /// The highest generation of the receiver that it has stored durably.

@@ -76,6 +76,8 @@ pub fn handle_heartbeat(
     peer.record_heartbeat(context.now, is_intact, heartbeat.is_receiving);
     peer.map_version = Some(heartbeat.map_version);
     peer.shared_cell_count = heartbeat.shared_summary.cell_count;
+    peer.abstained_shards
+        .clone_from(&heartbeat.abstained_shards);
     context
         .peers
         .set_space_level(node_id, heartbeat.space_level);

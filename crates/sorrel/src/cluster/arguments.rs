@@ -216,6 +216,16 @@ pub struct MetricsArgument {
     pub(super) ip: Option<IpAddr>,
 }
 
+#[derive(Debug, Args)]
+pub struct NodeListArgument {
+    /// State that no node runs that DIR does not list
+    ///
+    /// It is required if most nodes have never served, except in the very directory that `create`
+    /// wrote, for its first `form`. A false statement starts a second cluster.
+    #[arg(long = "no-other-nodes")]
+    pub(super) has_no_other_nodes: bool,
+}
+
 /// The arguments of `sorrel cluster status`.
 #[derive(Debug, Args)]
 pub struct StatusArguments {
@@ -246,6 +256,9 @@ pub struct StatusArguments {
 pub struct FormArguments {
     #[command(flatten)]
     pub(super) directory: DirectoryArgument,
+
+    #[command(flatten)]
+    pub(super) statement: NodeListArgument,
 
     /// How long to wait for absent nodes; at most a quarter may be left out
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "60s")]
@@ -355,6 +368,9 @@ pub struct DrainArguments {
 pub struct RecoverArguments {
     #[command(flatten)]
     pub(super) directory: DirectoryArgument,
+
+    #[command(flatten)]
+    pub(super) statement: NodeListArgument,
 
     /// The nodes whose disks will not return
     #[arg(long = "lost", value_name = "NODE_ID", num_args = 1.., value_parser = parse_node_id)]

@@ -175,7 +175,9 @@ fn build_node_settings(arguments: &CreateArguments) -> Result<toml::Table> {
 
 async fn form_cluster(arguments: FormArguments) -> Result<()> {
     let layout = Layout::load(&arguments.directory.path)?;
-    let absent_ids = layout.form_cluster(arguments.grace).await?;
+    let absent_ids = layout
+        .form_cluster(arguments.grace, arguments.statement.has_no_other_nodes)
+        .await?;
     let operator = layout.build_operator()?;
     if !absent_ids.is_empty() {
         let absent_ids: Vec<_> = absent_ids.iter().map(|node_id| node_id.0).collect();
@@ -194,7 +196,7 @@ async fn print_status(arguments: StatusArguments) -> Result<()> {
         true => {
             let form = async {
                 if layout.is_new() {
-                    layout.form_cluster(Duration::MAX).await?;
+                    layout.form_cluster(Duration::MAX, false).await?;
                 }
                 std::future::pending().await
             };
@@ -348,7 +350,8 @@ async fn recover_cluster(arguments: RecoverArguments) -> Result<()> {
         print_note("recovered: the nodes no longer wait");
         return Ok(());
     }
-    membership::recover_cluster(&layout, arguments.lost_ids.into_iter().collect()).await?;
+    let lost_ids = arguments.lost_ids.into_iter().collect();
+    membership::recover_cluster(&layout, lost_ids, arguments.statement.has_no_other_nodes).await?;
     print_note(
         "recovered: the lost nodes' shards move to other nodes. If too few remain, run \
          `sorrel cluster add-node`. Then run `sorrel cluster remove` for the lost nodes",

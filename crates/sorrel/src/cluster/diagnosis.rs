@@ -254,6 +254,12 @@ fn find_node_change(
     if (status.map.as_ref()).is_some_and(|map| map.find_node(next_id).is_some()) {
         return Some(format!("it lacks node-{}", next_id.0));
     }
+    let mut removed_ids = status.map.iter().flat_map(|map| map.list_removed_ids());
+    if let Some(node_id) =
+        removed_ids.find(|id| layout.summary.nodes.iter().any(|node| node.node_id == *id))
+    {
+        return Some(format!("it lacks the removal of node-{}", node_id.0));
+    }
     let key_epochs = Vec::from_iter(secrets.relay_keys.iter().map(|key| key.key_epoch));
     // A node gains and loses a key only after the directory has.
     let node = status.nodes.iter().find(|node| {

@@ -1,8 +1,8 @@
 //! Starts the control group of a new cluster.
 //!
 //! The nodes cannot tell a new cluster from a redeployment of its founders, and neither can a copy of
-//! the operator's directory. So forming takes `sorrel cluster form`, except in the directory that
-//! `create` has just written. That one has a marker, which no copy can use.
+//! the operator's directory. The one that `create` wrote has a marker until it has seen the cluster
+//! formed, which no copy can use. Any other needs the operator's statement that no other node runs.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use sorrel_control::Operator;
 use sorrel_net::config::write_file_atomically;
 use sorrel_wire::frame::NodeId;
 
@@ -25,11 +26,21 @@ const MARKER_LIFETIME: Duration = Duration::from_secs(3600);
 
 impl Layout {
     /// Returns the founders that were left out after `grace_period`.
-    pub async fn form_cluster(&self, grace_period: Duration) -> Result<BTreeSet<NodeId>> {
-        let result = self.build_operator()?.form_cluster(grace_period).await;
+    pub async fn form_cluster(
+        &self,
+        grace_period: Duration,
+        has_no_other_nodes: bool,
+    ) -> Result<BTreeSet<NodeId>> {
+        let operator = self.build_forming_operator(has_no_other_nodes)?;
+        let result = operator.form_cluster(grace_period).await;
         let absent_ids = result.map_err(explain_error)?;
         self.mark_as_formed();
         Ok(absent_ids)
+    }
+
+    pub fn build_forming_operator(&self, has_no_other_nodes: bool) -> Result<Operator> {
+        let may_lack_nodes = !has_no_other_nodes && !self.is_unformed();
+        Ok(self.build_operator()?.set_may_lack_nodes(may_lack_nodes))
     }
 
     pub fn mark_as_new(&self) -> io::Result<()> {
@@ -38,7 +49,7 @@ impl Layout {
 
     pub fn mark_as_formed(&self) {
         let path = self.get_marker_file();
-        if self.is_new()
+        if self.is_unformed()
             && let Err(error) = ignore_not_found(std::fs::remove_file(&path))
         {
             print_note(format_args!("warning: cannot delete {path:?}: {error}"));
@@ -47,13 +58,18 @@ impl Layout {
 
     /// Returns whether `create` wrote this very directory recently, and it has not seen the cluster formed.
     pub fn is_new(&self) -> bool {
-        let path = self.get_marker_file();
-        let check_marker = || {
-            let age = path.metadata()?.modified()?.elapsed();
-            let is_original = std::fs::read_to_string(&path)? == self.read_change_time()?;
-            io::Result::Ok(is_original && age.is_ok_and(|age| age < MARKER_LIFETIME))
-        };
-        check_marker().unwrap_or(false)
+        let written_at = self
+            .get_marker_file()
+            .metadata()
+            .and_then(|metadata| metadata.modified());
+        self.is_unformed()
+            && written_at.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < MARKER_LIFETIME))
+    }
+
+    /// The same at any age.
+    fn is_unformed(&self) -> bool {
+        let marker = std::fs::read_to_string(self.get_marker_file());
+        marker.is_ok_and(|marker| self.read_change_time().is_ok_and(|time| time == marker))
     }
 
     fn get_marker_file(&self) -> PathBuf {

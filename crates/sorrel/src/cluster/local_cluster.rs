@@ -275,7 +275,8 @@ impl LocalCluster {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        let form = tokio::time::timeout(START_TIMEOUT, self.layout.form_cluster(Duration::MAX));
+        let form =
+            tokio::time::timeout(START_TIMEOUT, self.layout.form_cluster(Duration::MAX, true));
         tokio::select! {
             result = watch_processes => result,
             result = form => result

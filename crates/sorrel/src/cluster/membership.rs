@@ -103,7 +103,11 @@ pub(super) async fn remove_nodes(
     let next_id = layout.summary.get_next_node_id();
     let is_unlisted = node_ids.iter().all(|id| *id >= next_id);
     if !is_unlisted {
-        check_directory(layout).await?;
+        // An interrupted command may have removed the nodes from the map only.
+        let mut layout = Layout::load(layout.get_directory())?;
+        let removed_ids = map.list_removed_ids().filter(|id| node_ids.contains(id));
+        layout.summary.remove_nodes(&removed_ids.collect());
+        check_directory(&layout).await?;
     }
     // Only an entry in the map records the removal, and keeps the node from adding itself.
     let mut pending_members = list_pending_members(layout, &map);
@@ -132,19 +136,21 @@ pub(super) async fn remove_nodes(
 
     // A drain can take hours, during which other commands may change the files.
     let (mut layout, _lock) = Layout::load_exclusively(layout.get_directory()).await?;
-    let summary = &mut layout.summary;
-    let removed = (summary.nodes).extract_if(.., |node| node_ids.contains(&node.node_id));
-    summary
-        .removed_node_ids
-        .extend(removed.map(|node| node.node_id));
+    layout.summary.remove_nodes(node_ids);
     layout.save_nodes()
 }
 
 /// Declares `lost_ids` lost, and with them the removed nodes that an erased map lists again.
-pub(super) async fn recover_cluster(layout: &Layout, lost_ids: BTreeSet<NodeId>) -> Result<()> {
-    let operator = layout.build_operator()?;
+pub(super) async fn recover_cluster(
+    layout: &Layout,
+    lost_ids: BTreeSet<NodeId>,
+    has_no_other_nodes: bool,
+) -> Result<()> {
+    let operator = layout.build_forming_operator(has_no_other_nodes)?;
     let removed_ids = layout.summary.removed_node_ids.iter().copied().collect();
-    (operator.recover_cluster(&lost_ids, &removed_ids).await).map_err(explain_error)
+    (operator.recover_cluster(&lost_ids, &removed_ids).await).map_err(explain_error)?;
+    layout.mark_as_formed();
+    Ok(())
 }
 
 /// Declares that the disks of `node_ids` were not restored, and fails if one of them keeps waiting.
@@ -165,6 +171,10 @@ pub(super) fn explain_error(error: OperatorError) -> anyhow::Error {
         OperatorError::NoLeader => {
             "start the nodes that `sorrel cluster status` shows as unreachable, or run \
              `sorrel cluster recover` if they are gone for good"
+        }
+        OperatorError::MayLackNodes => {
+            "if those run behind a partition, a second cluster would hide confirmed writes. If the \
+             cluster is new, or every node that this directory lacks is off for good, add --no-other-nodes"
         }
         OperatorError::NotNew(_) => {
             "start all nodes, or run `sorrel cluster recover` and name those that are lost"

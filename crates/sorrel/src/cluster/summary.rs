@@ -88,6 +88,11 @@ impl Summary {
         last_id.map_or(0, |id| id + 1)
     }
 
+    pub fn remove_nodes(&mut self, node_ids: &BTreeSet<NodeId>) {
+        let removed = (self.nodes).extract_if(.., |node| node_ids.contains(&node.node_id));
+        (self.removed_node_ids).extend(removed.map(|node| node.node_id));
+    }
+
     pub fn is_token_exposed(&self, token: &AccessToken) -> bool {
         self.exposed_token_digests.contains(&token.compute_digest())
     }

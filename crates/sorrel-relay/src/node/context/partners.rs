@@ -161,13 +161,29 @@ impl Context {
 
     /// Returns whether this node votes in `shard`, and forms a majority with its live partners.
     pub fn has_live_majority(&self, shard: ShardId) -> bool {
-        let (voters, record) = (
-            self.list_live_voters(shard),
-            self.partners.records.get(&shard),
-        );
-        let partners =
-            voters.filter(|id| record.is_some_and(|record| record.partner_ids.contains(id)));
+        self.has_majority_with(shard, |_| true)
+    }
+
+    /// The same with the partners whose heartbeats say that they vote. Only the node's health uses it.
+    pub fn has_voting_majority(&self, shard: ShardId) -> bool {
+        self.has_majority_with(shard, |node_id| !self.peers.is_abstaining(node_id, shard))
+    }
+
+    fn has_majority_with(&self, shard: ShardId, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let record = self.partners.records.get(&shard);
+        let partners = (self.list_live_voters(shard)).filter(|id| {
+            record.is_some_and(|record| record.partner_ids.contains(id)) && is_counted(*id)
+        });
         self.is_voter(shard) && partners.count() + 1 >= self.map.get_shard(shard).get_quorum_size()
+    }
+
+    /// Returns the shards of this node and `peer_id` in which the peer cannot count on its vote.
+    pub fn list_abstained_shards(&self, peer_id: NodeId) -> Vec<ShardId> {
+        let is_stalled = self.is_sync_stalled || self.lag.is_read_stalled();
+        let shards = self.peers.list_shared_shards(peer_id).iter().copied();
+        shards
+            .filter(|shard| is_stalled || !self.is_voter(*shard))
+            .collect()
     }
 
     /// Returns whether [`Self::add_partners`] would change anything.

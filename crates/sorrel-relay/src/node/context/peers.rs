@@ -49,6 +49,8 @@ pub struct Peer {
     pub history: Option<History>,
     /// Its cells in the shards of which both nodes are replicas, at its last heartbeat.
     pub shared_cell_count: u64,
+    /// Those of these shards in which it did not vote then.
+    pub abstained_shards: Vec<ShardId>,
     /// That of this node's last heartbeat to it.
     pub sent_summary: Option<Summary>,
     pub probes: LinkProbes,
@@ -105,6 +107,11 @@ impl Peers {
 
     pub fn get_last_live_time(&self, node_id: NodeId) -> Duration {
         (self.peers.get(&node_id)).map_or(Duration::ZERO, |peer| peer.live_at)
+    }
+
+    pub fn is_abstaining(&self, node_id: NodeId, shard: ShardId) -> bool {
+        (self.peers.get(&node_id))
+            .is_some_and(|peer| peer.abstained_shards.binary_search(&shard).is_ok())
     }
 
     pub fn is_down(&self, node_id: NodeId) -> bool {

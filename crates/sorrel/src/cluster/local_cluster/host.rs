@@ -44,7 +44,7 @@ impl LocalCluster {
     /// On the host of the first node, waits for the other hosts' nodes and forms the cluster.
     pub async fn form_from_first_host(&self) -> Result<()> {
         if self.processes.contains_key(&self.layout.list_node_ids()[0]) {
-            self.layout.form_cluster(Duration::MAX).await?;
+            self.layout.form_cluster(Duration::MAX, true).await?;
         }
         Ok(())
     }
