@@ -6,7 +6,6 @@ import time
 from collections import Counter
 
 import pytest
-from conftest import find_release
 from harness.cluster import Cluster
 from harness.devices import count_unsent_blobs, create_groups, decode_blobs
 from harness.processes import SORREL, map_in_parallel, require_condition, wait_until
@@ -209,10 +208,10 @@ def test_half_full_cluster_warns_of_lost_zone_redundancy(root, has_trigger, depa
     assert_sends_survive_zone_loss(cluster, senders)
 
 
-def test_status_is_unhealthy_until_the_zones_of_a_map_of_0_4_0_are_repaired(root):
+def test_status_is_unhealthy_until_the_zones_of_a_map_of_0_4_0_are_repaired(root, fourth_release):
     """The added nodes are all in one zone, so that release has given it the majority of many shards."""
     options = ["--pod-size=8", "--shards=64"]
-    cluster = Cluster(root, "abc" * 3, options, program=find_release("0.4.0")).start_all()
+    cluster = Cluster(root, "abc" * 3, options, program=fourth_release).start_all()
     senders = [group[0] for group in create_groups(cluster, GROUP_COUNT)]
     cluster.start_processes(*cluster.add_nodes("aaaaaa"))
     cluster.wait_until_healthy()

@@ -5,7 +5,6 @@ import signal
 import tomllib
 
 import pytest
-from conftest import find_release
 from harness.cluster import PORT, Cluster
 from harness.devices import Device, create_group
 from harness.isolation import run_ip_commands
@@ -193,9 +192,11 @@ def test_device_with_a_url_without_root_keys_follows_a_root_rotation(root, has_t
 
 
 @pytest.mark.known_issue("35.3")
-def test_device_with_a_url_without_root_keys_follows_a_relay_of_0_4_0(root, has_trigger):
+def test_device_with_a_url_without_root_keys_follows_a_relay_of_0_4_0(
+    root, fourth_release, has_trigger
+):
     """The trigger is the same, for a relay whose chain does not begin with its verifying key."""
-    cluster = Cluster(root, options=["--shards", 8], program=find_release("0.4.0"))
+    cluster = Cluster(root, options=["--shards", 8], program=fourth_release)
     cluster.program = SORREL
     if has_trigger:
         cluster.url = truncate_url(cluster.url)
