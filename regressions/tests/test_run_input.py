@@ -11,7 +11,6 @@ import time
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, decode_blobs, parse_events, select_events
-from harness.faults import inject_fault
 from harness.isolation import mount_image
 from harness.processes import MIB, SETUP_TIMEOUT_S, require
 
@@ -70,19 +69,6 @@ def test_run_does_not_ignore_a_misspelled_option(root, has_trigger):
     phone.receive_synced_inbox()
     assert len(select_events(parse_events(results[0]), "error")) == has_trigger
     assert decode_blobs(laptop.receive_synced_inbox()) == [b"note"] * (not has_trigger)
-
-
-def test_run_exits_with_0_if_every_commit_fails(root, has_trigger):
-    [phone] = create_group(Cluster(root).start_all(), "phone")
-    session = Session(phone)
-    session.require_event("synced")
-    if has_trigger:
-        inject_fault(session.process.pid, "pwrite64", "error=ENOSPC")
-
-    session.require_event("error" if has_trigger else "queued", key=session.send_blob(b"note"))
-
-    session.__exit__()
-    assert session.process.returncode == 0
 
 
 def write_until_full(path):

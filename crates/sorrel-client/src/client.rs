@@ -258,12 +258,6 @@ impl Client {
             .await
     }
 
-    /// Counts the own blobs that [`Self::read_own_blobs`] omits because they are pruned.
-    pub async fn count_pruned_own_blobs(&self) -> Result<u64, ClientError> {
-        self.read_device(|device| Ok(device.count_pruned_own_blobs()?))
-            .await
-    }
-
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, ClientError> {
         self.read_device(|device| Ok(device.get_status()?)).await

@@ -73,7 +73,9 @@ private suspend fun Group.deliversBlobsOnceAndInOrder() {
     val receipts = phone.sendBatch(expected.mapIndexed { index, data -> OutgoingBlob(data, "$index") })
     assertEquals(listOf(1UL to true, 2UL to false, 3UL to false), receipts.map { it.seq to it.isRepeat })
     phone.waitUntilSent(3UL)
-    assertEquals(3UL, phone.getStatus().members.single { it.name == "Läptop" }.sentCount)
+    // The order of a record's fields is part of the Kotlin API.
+    val (_, _, queuedCount, sentCount) = phone.getStatus().members.single { it.name == "Läptop" }
+    assertEquals(0UL to 3UL, queuedCount to sentCount)
 
     assertRetryable(ErrorKind.TIMED_OUT) { phone.waitUntilDelivered(3UL, Duration.ofMillis(50)) }
 

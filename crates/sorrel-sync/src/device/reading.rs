@@ -65,20 +65,20 @@ pub struct MemberStatus {
     pub device_id: DeviceId,
     /// The name that it was created with. It may contain control characters.
     pub name: String,
-    /// Whether it may add and remove devices.
-    pub may_change_roster: bool,
-    /// The device of which it is a restored backup or a clone.
-    pub previous_id: Option<DeviceId>,
     /// Own blobs whose copy the relay has not confirmed.
     pub queued_count: u64,
     /// Own blobs that wait for it, in its mailbox or with holders.
     pub sent_count: u64,
     /// Own blobs that it has acknowledged.
     pub delivered_count: u64,
-    /// Stored blobs of any sender that it has not acknowledged, or has reported as lost.
-    pub unacknowledged_count: u64,
     /// Why the relay refuses its queued copies, the history that it has asked for, or a status.
     pub refusal: Option<RefusalReason>,
+    /// Whether it may add and remove devices.
+    pub may_change_roster: bool,
+    /// The device of which it is a restored backup or a clone.
+    pub previous_id: Option<DeviceId>,
+    /// Stored blobs of any sender that it has not acknowledged, or has reported as lost.
+    pub unacknowledged_count: u64,
     /// It lacks own blobs from before it joined that did not fit its mailbox, and must request them from a holder.
     pub has_deferred_history: bool,
     /// When this device last read a message from it, by the own clock. `None` for this device, and for a
@@ -161,16 +161,6 @@ impl<S: Storage> Device<S> {
                 context.status_pass.reset_backoff();
             }
             Ok(step)
-        })
-    }
-
-    /// Counts the own blobs that [`Self::read_own_blobs`] omits because they are pruned.
-    pub fn count_pruned_own_blobs(&mut self) -> Result<u64, DeviceError> {
-        self.transact(|components, _| {
-            let streams = components.outbox.get_streams().iter();
-            let branches =
-                streams.filter_map(|own| components.history.find_branch(own.get_branch_id()));
-            Ok(branches.map(|branch| branch.pruned_seq).sum())
         })
     }
 
