@@ -21,7 +21,7 @@ use sorrel_sync::{
     BlobId, BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
     OwnBlob, SendOptions, SendReceipt, Status, validate_send,
 };
-use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::archives::{Archive, SegmentReader, generate_recovery_key};
 #[cfg(not(target_family = "wasm"))]
@@ -31,15 +31,12 @@ pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;
-use crate::worker::{BatchError, Call, Control, SendReply, Worker, Write};
+use crate::worker::{BatchError, Call, Control, SendReply, Worker, Write, WritePart, WriteQueue};
 use crate::{ClientError, EventStream, Progress, SqliteStorage};
 
 pub(crate) type SqliteDevice = Device<SqliteStorage>;
 
 type CallResult<T> = Result<T, ClientError>;
-
-/// Most blob bytes that wait for their commit. Further senders wait.
-const MAX_QUEUED_BYTES: usize = MAX_BLOB_BYTES;
 
 /// A handle to one open device. Clones share it, and it closes when the last one is dropped.
 ///
@@ -51,9 +48,7 @@ pub struct Client {
     link_code: Option<Arc<LinkCode>>,
     calls: mpsc::Sender<Call>,
     controls: mpsc::Sender<Control>,
-    queued_bytes: Arc<Semaphore>,
-    /// A write holds it until all its parts are in `calls`. It is fair, so none overtakes one that waits.
-    write_order: Arc<Mutex<()>>,
+    writes: Arc<WriteQueue>,
     connection_leases: watch::Sender<usize>,
     progress: watch::Receiver<Progress>,
     /// Never changes. The worker's thread drops the sender after it has closed the database.
@@ -124,8 +119,9 @@ impl Client {
         let data = data.into();
         // The worker reports an invalid key, in the order of the calls.
         validate_send(None, &data)?;
-        let turn = self.write_order.lock().await;
-        self.submit_send(&turn, options, data, None).await
+        let (part, pending_send) = build_send(options, data, None);
+        self.writes.submit_write([part]).await?;
+        Ok(pending_send)
     }
 
     /// Sends `blobs`, each with its key, in order and with shared commits. It is not atomic, but no
@@ -148,13 +144,11 @@ impl Client {
         for (options, data) in &blobs {
             validate_send(options.key.as_deref(), data)?;
         }
-        let (batch_error, mut pending_sends) = (BatchError::default(), Vec::new());
-        let turn = self.write_order.lock().await;
-        for (options, data) in blobs {
-            let batch_error = Some(Arc::clone(&batch_error));
-            pending_sends.push(self.submit_send(&turn, options, data, batch_error).await?);
-        }
-        drop(turn);
+        let batch_error = BatchError::default();
+        let (parts, pending_sends): (Vec<_>, Vec<_>) = (blobs.into_iter())
+            .map(|(options, data)| build_send(options, data, Some(Arc::clone(&batch_error))))
+            .unzip();
+        self.writes.submit_write(parts).await?;
         let mut receipts = Vec::with_capacity(pending_sends.len());
         for pending_send in pending_sends {
             receipts.push(pending_send.await?);
@@ -188,37 +182,6 @@ impl Client {
             Ok(receipts)
         })
         .await
-    }
-
-    async fn submit_send(
-        &self,
-        _turn: &MutexGuard<'_, ()>,
-        options: SendOptions,
-        data: Bytes,
-        batch_error: Option<BatchError>,
-    ) -> Result<PendingSend, ClientError> {
-        let queued_bytes = self.reserve_queued_bytes(data.len()).await?;
-        let (sender, receiver) = oneshot::channel();
-        let reply = SendReply {
-            sender,
-            batch_error,
-        };
-        self.submit_call(Call::Write(Write::Send {
-            options,
-            data,
-            reply,
-            queued_bytes,
-        }))
-        .await?;
-        Ok(PendingSend(receiver))
-    }
-
-    async fn reserve_queued_bytes(
-        &self,
-        byte_count: usize,
-    ) -> Result<OwnedSemaphorePermit, ClientError> {
-        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(byte_count as u32);
-        permits.await.map_err(|_| ClientError::Closed)
     }
 
     /// Returns the state of this device's `blob`, if it exists.
@@ -333,8 +296,11 @@ impl Client {
             !progress.has_recent_credit_call || progress.storage_error.is_some()
         };
         let _ = self.wait_for_progress(is_finished).await;
-        self.wait_for_earlier_writes().await;
-        let _ = self.submit_call(Call::Close).await;
+        let close = WritePart {
+            data_bytes: 0,
+            build_call: Box::new(|_| Call::Close),
+        };
+        let _ = self.writes.submit_write([close]).await;
         let _ = self.termination.clone().changed().await;
     }
 
@@ -382,28 +348,57 @@ impl Client {
         operation: impl FnOnce(&mut Worker) -> CallResult<T> + Send + 'static,
     ) -> CallResult<T> {
         let (reply, receiver) = oneshot::channel();
-        let turn = self.write_order.lock().await;
-        let queued_bytes = self.reserve_queued_bytes(data_bytes).await?;
-        self.submit_call(Call::Write(Write::Operation(Box::new(move |worker| {
-            let result = worker.and_then(operation);
-            Box::new(move |commit_result| {
-                drop(queued_bytes);
-                drop(reply.send(combine_results(commit_result, result)));
-            })
-        }))))
-        .await?;
-        drop(turn);
+        let build_call = Box::new(move |queued_bytes| {
+            Call::Write(Write::Operation(Box::new(move |worker| {
+                let result = worker.and_then(operation);
+                Box::new(move |commit_result| {
+                    drop(queued_bytes);
+                    drop(reply.send(combine_results(commit_result, result)));
+                })
+            })))
+        });
+        self.writes
+            .submit_write([WritePart {
+                data_bytes,
+                build_call,
+            }])
+            .await?;
         receiver.await.unwrap_or(Err(ClientError::Closed))
-    }
-
-    /// Returns once the writes that were called earlier are in the worker's queue.
-    async fn wait_for_earlier_writes(&self) {
-        drop(self.write_order.lock().await);
     }
 
     async fn submit_call(&self, call: Call) -> Result<(), ClientError> {
         self.calls.send(call).await.map_err(|_| ClientError::Closed)
     }
+}
+
+fn build_send(
+    options: SendOptions,
+    data: Bytes,
+    batch_error: Option<BatchError>,
+) -> (WritePart, PendingSend) {
+    let (sender, receiver) = oneshot::channel();
+    let (data_bytes, reply) = (
+        data.len(),
+        SendReply {
+            sender,
+            batch_error,
+        },
+    );
+    let build_call = Box::new(|queued_bytes| {
+        Call::Write(Write::Send {
+            options,
+            data,
+            reply,
+            queued_bytes,
+        })
+    });
+    (
+        WritePart {
+            data_bytes,
+            build_call,
+        },
+        PendingSend(receiver),
+    )
 }
 
 /// Completes when a blob of [`Client::start_send`] is durable in the outbox.

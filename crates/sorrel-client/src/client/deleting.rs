@@ -19,11 +19,12 @@ impl Client {
     /// Waits until the deletions of the earlier [`Self::delete_blobs`] calls are sent. It fails like
     /// [`Self::wait_until_sent`].
     pub async fn wait_until_deleted(&self) -> Result<(), ClientError> {
-        self.wait_for_earlier_writes().await;
         self.limit_time(self.wait_for_deletions()).await
     }
 
     async fn wait_for_deletions(&self) -> Result<(), ClientError> {
+        // The earlier deletions may still wait for room.
+        self.writes.submit_write([]).await?;
         loop {
             let (last_id, has_unsigned) =
                 (self.read_device(|device| Ok(device.find_last_own_blob()?))).await?;

@@ -10,12 +10,14 @@ use sorrel_net::device::Proxy;
 use sorrel_sync::{
     Device, DeviceConfig, DeviceError, MAX_BLOB_BYTES, RuntimeConfig, StorageError, Timestamp,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Client, MAX_QUEUED_BYTES};
+use super::Client;
 use crate::platform::{read_wall_clock, spawn_worker};
 use crate::storage::ReadOnlyError;
-use crate::worker::{CALL_QUEUE_CAPACITY, Receivers, Worker, read_relay_url};
+use crate::worker::{
+    CALL_QUEUE_CAPACITY, Receivers, Worker, WriteAdmitter, WriteQueue, read_relay_url,
+};
 use crate::{ClientError, CreditSource, SqliteStorage, StorageOptions};
 
 /// How to open a [`Client`].
@@ -158,8 +160,10 @@ impl Client {
         let (calls, call_receiver) = mpsc::channel(CALL_QUEUE_CAPACITY);
         let (connection_leases, lease_receiver) = watch::channel(0);
         let (controls, control_receiver) = mpsc::channel(1);
+        let writes = Arc::new(WriteQueue::new(&calls));
         let receivers = Receivers {
             calls: call_receiver,
+            writes: WriteAdmitter(Arc::clone(&writes)),
             controls: control_receiver,
             leases: lease_receiver,
         };
@@ -195,8 +199,7 @@ impl Client {
             link_code: link_code.map(Arc::new),
             calls,
             controls,
-            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-            write_order: Arc::default(),
+            writes,
             connection_leases,
             progress,
             termination,

@@ -7,7 +7,7 @@ use sorrel_sync::{SendOptions, SendReceipt};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
-use super::Worker;
+use super::{Worker, WriteAdmitter};
 use crate::ClientError;
 
 /// Most calls that wait for the worker, and most calls in one commit. Further callers wait.
@@ -71,6 +71,7 @@ pub(crate) enum Control {
 /// The worker's ends of the channels.
 pub(crate) struct Receivers {
     pub calls: mpsc::Receiver<Call>,
+    pub writes: WriteAdmitter,
     pub controls: mpsc::Receiver<Control>,
     /// Counts the running calls that need a connection.
     pub leases: watch::Receiver<usize>,
@@ -96,13 +97,14 @@ impl CallBatch {
 
     /// Takes the queued calls. All are taken before any runs, because each can wake a blocked caller,
     /// who would otherwise refill one slot and block again.
-    pub fn take_calls(&mut self, calls: &mut mpsc::Receiver<Call>) {
+    pub fn take_calls(&mut self, receivers: &mut Receivers) {
         while !self.is_closing && self.reads.len() + self.writes.len() < CALL_QUEUE_CAPACITY {
-            match calls.try_recv() {
+            match receivers.calls.try_recv() {
                 Err(TryRecvError::Empty) => break,
                 call => self.push_call(call.ok()),
             }
         }
+        receivers.writes.admit_writes();
     }
 }
 

@@ -34,6 +34,7 @@ impl Worker {
     pub(crate) async fn run(mut self, mut receivers: Receivers) {
         let mut batch = CallBatch::default();
         while !batch.is_closing || !batch.writes.is_empty() {
+            receivers.writes.admit_writes();
             // Lets the runtime poll the socket even if calls never stop arriving.
             yield_now().await;
             let control = self.wait_for_work(&mut batch, &mut receivers).await;
@@ -45,7 +46,7 @@ impl Worker {
                 self.driver.skip_backoff();
             }
 
-            batch.take_calls(&mut receivers.calls);
+            batch.take_calls(&mut receivers);
             self.is_commit_due |= !batch.writes.is_empty();
             if self.is_commit_due {
                 match self.wait_for_write_lock(&mut batch, &mut receivers) {
@@ -111,7 +112,7 @@ impl Worker {
         let mut start_time = Instant::now();
         while !(self.get_storage()).try_begin_write(LOCK_WAIT_INTERVAL) {
             let had_writes = !batch.writes.is_empty();
-            batch.take_calls(&mut receivers.calls);
+            batch.take_calls(receivers);
             if !had_writes && !batch.writes.is_empty() {
                 // The first call gets the whole timeout, however long the protocol has waited.
                 start_time = Instant::now();

@@ -358,3 +358,18 @@ async fn commits_writes_in_the_order_of_their_calls_before_a_close() {
     let seqs = Vec::from_iter(receipts.iter().map(|receipt| receipt.seq));
     assert_eq!(seqs, [1, 2, 3, 4, 5, 6]);
 }
+
+#[tokio::test]
+async fn commits_a_send_behind_a_waiting_one_that_is_no_longer_polled() {
+    let relay = TestRelay::start().await;
+    let [phone] = relay.create_group(["a"], LONG_RELEASE_AFTER).await;
+    phone.suspend().await;
+    let mut batch = std::pin::pin!(phone.send_batch(vec![(None, vec![0; 6 << 20].into()); 4]));
+    assert!(futures_util::FutureExt::now_or_never(&mut batch).is_none());
+    phone.resume().await;
+
+    let send = tokio::time::timeout(TIMEOUT, phone.send(None, "note")).await;
+
+    assert_eq!(send.unwrap().unwrap().seq, 5);
+    assert_eq!(batch.await.unwrap().len(), 4);
+}
