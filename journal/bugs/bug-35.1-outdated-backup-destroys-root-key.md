@@ -8,7 +8,7 @@
 
 **Fix.** Three rules, [each enough by itself](../decisions/root-rotation.md#backups-and-open-rotations):
 
-- A connector remembers what each handshake has shown. If no node answers and one has an unknown authority, every command fails and says so.
+- A connector remembers what each handshake has shown. If [at least as many](bug-50.5-one-node-confirms-outdated-backup.md) nodes have an unknown authority as answer, every command fails and says so.
 - The key file only grows, so no command can remove a key from it.
 - A file with a later key than the URL's root is accepted only after an interrupted `start`, or if the running nodes confirm the directory.
 

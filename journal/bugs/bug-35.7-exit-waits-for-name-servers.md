@@ -2,7 +2,7 @@
 
 **Found by** a model that replayed public bug reports on 0.3.0. The other parts of 35.7 have their own entries.
 
-**Symptom.** With one node down and the name servers silent, a gateway exited 19 s after SIGTERM, instead of the documented 7 s.
+**Symptom.** With one node down and the name servers silent, a gateway exited 19 s after SIGTERM, which exceeds its documented time.
 
 **Cause.** Name lookups run on Tokio's blocking threads, and dropping a runtime waits for those.
 

@@ -1,35 +1,36 @@
 """A server exits in its documented time."""
 
-import contextlib
 import socket
 import subprocess
+import time
 
+import pytest
 from harness.processes import SETUP_TIMEOUT_S, SORREL, run_command
 
+# The limit of docs/gateway.md. A node has none, and needs less.
+EXIT_TIMEOUT_S = 17
 
-def test_exit_does_not_wait_for_a_name_lookup(root):
-    """Each lookup of the third node's name takes minutes, so only an exit without it ends in time."""
+
+@pytest.mark.parametrize("kind", ["gateway", "node"])
+@pytest.mark.usefixtures("high_priority")
+def test_exit_does_not_wait_for_a_name_lookup(root, kind):
+    """The name server is silent, so each lookup of another node takes minutes."""
     hosts_path, resolver_path = root / "hosts", root / "resolv.conf"
-    hosts_path.write_text("")
+    hosts_path.write_text("127.0.0.1 first.test\n" * (kind == "node"))
     resolver_path.write_text("nameserver 127.0.0.1\n" * 3 + "options timeout:30 attempts:5\n")
     for path in (hosts_path, resolver_path):
         run_command("mount", "--bind", path, f"/etc/{path.name}")
-    addresses = ["127.0.0.1:7400", "127.0.0.1:7402", "node.test:7404"]
+    addresses = ["first.test:7400", "second.test:7402", "third.test:7404"]
     arguments = ["--dir", root / "relay", "--node", *addresses, "--gateway", "127.0.0.1:7500"]
     run_command(SORREL, "cluster", "create", *arguments)
 
     with socket.socket(type=socket.SOCK_DGRAM) as name_server:
         name_server.bind(("127.0.0.1", 53))
         name_server.settimeout(SETUP_TIMEOUT_S)
-        for name in ("gateway-0", "node-0"):
-            config_path = root / "relay" / name / "config.toml"
-            process = subprocess.Popen([SORREL, name.split("-")[0], "--config", config_path])
-            name_server.recv(512)
-            process.terminate()
+        process = subprocess.Popen([SORREL, kind, "--config", root / f"relay/{kind}-0/config.toml"])
+        name_server.recv(512)
+        # A gateway's main thread makes its first lookup within a second of the other threads'.
+        time.sleep(3)
+        process.terminate()
 
-            assert process.wait(60) == 0
-            name_server.setblocking(False)
-            with contextlib.suppress(BlockingIOError):
-                while name_server.recv(512):
-                    pass
-            name_server.settimeout(SETUP_TIMEOUT_S)
+        assert process.wait(EXIT_TIMEOUT_S) == 0

@@ -9,7 +9,7 @@ from harness.cluster import PORT, Cluster
 from harness.devices import Device, create_group
 from harness.isolation import run_ip_commands
 from harness.operator import copy_directory, read_files, replace_token, restore_backup, truncate_url
-from harness.processes import SORREL, require, require_condition, wait_until
+from harness.processes import SETUP_TIMEOUT_S, SORREL, require, require_condition, wait_until
 
 
 def restart_processes(cluster):
@@ -34,6 +34,7 @@ def complete_root_rotation(cluster):
         run_step(cluster, "rotate-root", step)
 
 
+@pytest.mark.usefixtures("high_priority")
 def test_outdated_backup_does_not_destroy_the_offline_root_key(root, has_trigger):
     """The trigger is `rotate-root start` in a backup from before the last rotation."""
     cluster = Cluster(root, options=["--shards", 8]).start_all()
@@ -254,3 +255,114 @@ def test_root_rotation_writes_the_new_key_to_the_target_of_a_link(root, has_trig
         "the root key is in the directory"
     )
     assert result.returncode or key_file.read_text() != previous_text
+
+
+@pytest.mark.known_issue("50.1")
+def test_device_with_a_url_without_root_keys_works_on_a_rotated_relay(root, has_trigger):
+    """The trigger is a root rotation before the device is created."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    if has_trigger:
+        cluster.url = cluster.run_command("rotate-root", "start").stdout
+        complete_root_rotation(cluster)
+    laptop, phone, tablet = (Device(cluster, name) for name in ("laptop", "phone", "tablet"))
+    laptop.create_identity("create")
+    cluster.url = truncate_url(cluster.url)
+    phone.create_identity("create")
+    require(phone.try_send(b"note", SETUP_TIMEOUT_S), "the URL without root keys does not work")
+    addition = laptop.run_command("add", tablet.create_identity("link"), check=False)
+
+    new_url = cluster.run_command("rotate-root", "start").stdout
+    replacement = phone.run_command("set-relay", "--relay", new_url, check=False)
+
+    errors = [result.stderr for result in (addition, replacement) if result.returncode]
+    assert errors == []
+
+
+def test_status_warns_while_the_nodes_accept_the_leaked_authority(root, has_trigger):
+    """The trigger is a `finish` whose files only the gateway has loaded."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    leaked_directory = copy_directory(cluster.directory, root / "leaked")
+    cluster.run_command("rotate-root", "start")
+    restart_processes(cluster)
+    if has_trigger:
+        run_step(cluster, "rotate-root", "finish")
+        cluster.stop_processes("gateway-0", signal_number=signal.SIGTERM)
+        cluster.start_processes("gateway-0")
+        require_condition(
+            lambda: "access token" not in cluster.run_command("status", check=False).stderr,
+            "gateway-0 still accepts the old token",
+        )
+
+    result = cluster.run_command("status", check=False)
+
+    cluster.directory = leaked_directory
+    result_of_leaked = cluster.run_command("status", "--json", check=False)
+    require('"cell_count"' in result_of_leaked.stdout, "the leaked certificate is refused")
+    assert "rotate-root" in result.stderr, result.stdout.splitlines()[0]
+
+
+def test_refresh_accepts_a_notifier_whose_secrets_are_only_on_its_machine(root, has_trigger):
+    """The trigger is an absolute `secrets_file` that the operator's machine does not have."""
+    cluster = Cluster(root, options=["--shards", 8])
+    address = cluster.network.add_host("notifier")
+    cluster.run_command("add-notifier", f"{address}:{PORT}", "--push-origin=https://push.example")
+    cluster.start_all()
+    if has_trigger:
+        cluster.set_option(["notifier"], "secrets_file", "/run/secrets/notifier.toml")
+
+    result = cluster.run_command("refresh", check=False)
+
+    assert result.returncode == 0, result.stderr
+    secrets_file = cluster.directory / "notifier/secrets.toml"
+    previous_text = secrets_file.read_text()
+    cluster.run_command("rotate-root", "start")
+    assert secrets_file.read_text() != previous_text
+
+
+@pytest.mark.usefixtures("high_priority")
+def test_outdated_backup_is_refused_although_one_node_has_missed_the_rotation(root, has_trigger):
+    """The trigger is that node-2, which was down during the rotation, returns with its old files."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    key_file = (cluster.directory / "operator/root-key.toml").rename(root / "offline.toml")
+    start_arguments = ["rotate-root", "start", "--root-key", key_file]
+    backup = copy_directory(cluster.directory, root / "backup")
+    cluster.stop_processes("node-2", signal_number=signal.SIGTERM)
+
+    def restart_running_processes():
+        names = list(cluster.processes)
+        cluster.stop_processes(*names, signal_number=signal.SIGTERM)
+        cluster.start_processes(*names)
+        require_condition(lambda: all(map(cluster.is_healthy, names)), "a process is unhealthy")
+
+    cluster.url = cluster.run_command(*start_arguments).stdout
+    restart_running_processes()
+    run_step(cluster, "rotate-root", "finish")
+    restart_running_processes()
+    phone = Device(cluster, "phone")
+    phone.create_identity("create")
+    require(phone.try_send(b"note", SETUP_TIMEOUT_S), "the new URL does not work")
+    if has_trigger:
+        copy_directory(backup / "node-2", cluster.directory / "node-2")
+        cluster.start_processes("node-2")
+        require_condition(lambda: cluster.list_samples("node-2"), "node-2 does not start")
+
+    cluster.directory = backup
+    result = cluster.run_command(*start_arguments, check=False)
+
+    assert "another certificate authority" in result.stderr
+
+
+@pytest.mark.known_issue("43.3")
+def test_root_rotation_replaces_the_keys_of_the_notifier(root, has_trigger):
+    """The trigger is that the notifier precedes the leak."""
+    cluster = Cluster(root, options=["--shards", 8])
+    if has_trigger:
+        cluster.add_notifier("https://push.example")
+    leaked_bytes = b"".join(read_files(cluster.directory).values())
+    cluster.start_all().run_command("rotate-root", "start")
+    complete_root_rotation(cluster)
+    if not has_trigger:
+        cluster.add_notifier("https://push.example")
+
+    secrets = tomllib.loads((cluster.directory / "notifier/secrets.toml").read_text())
+    assert secrets["seed"].encode() not in leaked_bytes

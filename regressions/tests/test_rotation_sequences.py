@@ -94,7 +94,14 @@ class Operator:
         for name in self.list_names():
             copy_directory(self.machines.directory / name, directory / name)
         files = read_files(directory)
-        if self.run_command("refresh", directory=directory).returncode == 0:
+        results = []
+
+        def is_decided():
+            results.append(self.run_command("refresh", directory=directory))
+            return results[-1].returncode == 0 or "rotate-root" in results[-1].stderr
+
+        require_condition(is_decided, "`refresh` failed")
+        if results[-1].returncode == 0:
             self.directory = directory
             return True
         has_current_authority = read_key(backup) == read_key(self.directory)

@@ -58,6 +58,7 @@ pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
 pub use runtime_file::RuntimeFile;
+pub use state_owner::check_state_directory;
 pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
 pub use tuning::Tuning;
 pub use waits::Wait;
@@ -198,7 +199,7 @@ impl ControlPlane {
     ) -> Result<Arc<Self>, ControlError> {
         check_fixed_settings(config, &core.get_map())?;
         create_private_directory(config.get_state_directory()).map_err(ControlError::Directory)?;
-        state_owner::claim_state_directory(config, secrets)?;
+        state_owner::claim_state_directory(config, secrets);
         let state_file = raft::StateFile::locate(&config.data_directory.join(STATE_FILE_NAME))?;
         let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
         let added_nodes = Arc::new(AddedNodes::load(config, &core.get_map())?);

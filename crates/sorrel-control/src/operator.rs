@@ -47,7 +47,7 @@ pub enum OperatorError {
     #[error("no node answers")]
     NoAnswer,
 
-    /// No node answers, and these run with other credentials.
+    /// These nodes run with other credentials, and are at least as many as those that answer.
     #[error(
         "node_ids={:?} run with another certificate authority than this directory; it belongs to \
          another cluster, or it or their tls.pem is from before a `rotate-root`",
@@ -123,13 +123,14 @@ impl Operator {
     }
 
     /// Returns the error for a survey that no node has answered.
-    pub fn explain_silence(&self) -> OperatorError {
+    fn explain_silence(&self) -> OperatorError {
+        (self.check_authority(0).err()).unwrap_or(OperatorError::NoAnswer)
+    }
+
+    fn check_authority(&self, answer_count: usize) -> Result<(), OperatorError> {
         let mut node_ids = Vec::from_iter(self.seeds.iter().map(|seed| seed.node_id));
         node_ids.retain(|id| self.find_trust(*id) == Some(PeerTrust::UnknownAuthority));
-        match node_ids.is_empty() {
-            true => OperatorError::NoAnswer,
-            false => OperatorError::UnknownAuthority(node_ids),
-        }
+        check_authority(node_ids, answer_count)
     }
 
     fn find_trust(&self, node_id: NodeId) -> Option<PeerTrust> {
@@ -200,7 +201,8 @@ impl Operator {
         let seeds = list_member_targets(&self.seeds);
         let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
         exclude_unwritable_nodes(&mut reports, lost_ids);
-        let map = map.ok_or_else(|| self.explain_silence())?;
+        self.check_authority(reports.len())?;
+        let map = map.ok_or(OperatorError::NoAnswer)?;
         if self.may_lack_nodes && requires_operator(&map, &reports) {
             let mut silent_ids = Vec::from_iter(seeds.iter().map(|(node_id, _)| *node_id));
             silent_ids.retain(|id| !reports.contains_key(id) && !lost_ids.contains(id));
@@ -337,6 +339,18 @@ impl Operator {
             sleep(RETRY_DELAY).await;
         }
         Err(OperatorError::NoLeader)
+    }
+}
+
+/// A node that has missed a root rotation accepts the directory from before it, and refuses the current
+/// one. So the larger number of nodes decides which of the two an operator has.
+pub(super) fn check_authority(
+    unknown_ids: Vec<NodeId>,
+    answer_count: usize,
+) -> Result<(), OperatorError> {
+    match unknown_ids.len() < answer_count.max(1) {
+        true => Ok(()),
+        false => Err(OperatorError::UnknownAuthority(unknown_ids)),
     }
 }
 

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use serde::Serialize;
 use sorrel_net::link::PeerTrust;
 use sorrel_wire::discovery::GatewayReport;
+use sorrel_wire::frame::NodeId;
 
 use super::ControlRole;
 use super::client::Reports;
 use super::health::{
     find_failure_problem, find_key_problem, list_refusal_problems, list_replication_problems,
 };
+use super::operator::{OperatorError, check_authority};
 use super::planner::{Survey, plan_surveyed_moves};
 use super::waits::{Wait, list_waits};
 use sorrel_relay::map::{ClusterMap, MapVersion, NodeState, PodId, Topology};
@@ -200,6 +202,26 @@ impl ClusterStatus {
             && !self.nodes.iter().any(MemberStatus::is_absent)
     }
 
+    /// Returns the number of nodes that have answered.
+    pub fn count_answers(&self) -> usize {
+        self.nodes
+            .iter()
+            .filter(|node| node.status.is_some())
+            .count()
+    }
+
+    /// Returns the nodes that run with a certificate authority that the operator's credentials lack.
+    pub fn list_untrusted_ids(&self) -> Vec<NodeId> {
+        let nodes =
+            (self.nodes.iter()).filter(|node| node.trust == Some(PeerTrust::UnknownAuthority));
+        nodes.map(|node| node.member.node_id).collect()
+    }
+
+    /// Fails if such nodes exist, and are at least as many as those that have answered.
+    pub fn check_authority(&self) -> Result<(), OperatorError> {
+        check_authority(self.list_untrusted_ids(), self.count_answers())
+    }
+
     /// Returns the leader of the control group.
     pub fn find_leader(&self) -> Option<&MemberStatus> {
         let mut nodes = self.nodes.iter();
@@ -273,8 +295,6 @@ fn list_gateways(reports: &Reports) -> Vec<GatewayStatus> {
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, UNIX_EPOCH};
-
-    use sorrel_wire::frame::NodeId;
 
     use super::*;
     use crate::protocol::{MemberReport, Report};

@@ -44,6 +44,7 @@ pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeErr
     }
     ClusterMap::from_config(&config.cluster)?;
     config.check_values()?;
+    sorrel_control::check_state_directory(config, &credentials.secrets)?;
     build_options(config, &credentials.secrets)?;
     Ok(credentials)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use sorrel_control::{OperatorError, check_fixed_settings};
+use sorrel_control::check_fixed_settings;
 use sorrel_net::AccessToken;
 use sorrel_net::config::load_toml;
 use sorrel_relay::NodeConfig;
@@ -34,13 +34,8 @@ pub(super) async fn compare_directory(layout: &Layout) -> Result<ClusterStatus> 
 
 /// Returns the status, unless the nodes run with keys that the directory lacks and cannot get.
 pub(super) async fn query_own_cluster(layout: &Layout) -> Result<ClusterStatus> {
-    let operator = layout.build_operator()?;
-    let status = operator.query_status().await;
-    if status.map.is_none()
-        && let error @ OperatorError::UnknownAuthority(_) = operator.explain_silence()
-    {
-        bail!(error);
-    }
+    let status = layout.build_operator()?.query_status().await;
+    status.check_authority()?;
     layout.compare_root_keys(&status)?;
     Ok(status)
 }
@@ -52,11 +47,17 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
     };
     let staleness = check_staleness(layout, status).await.err();
     let mut warnings = Vec::from_iter(staleness.map(|error| format!("{error:#}")));
-    if (layout.load_authority()).is_ok_and(|authority| authority.has_predecessor()) {
+    if layout.get_previous_tls_file().exists() {
         warnings.push(
             "the keys from before `rotate-root start` stay valid until its `finish` and `verify`"
                 .to_owned(),
         );
+    }
+    let untrusted_ids = Vec::from_iter(status.list_untrusted_ids().iter().map(|id| id.0));
+    if !untrusted_ids.is_empty() {
+        warnings.push(format!(
+            "node_ids={untrusted_ids:?} run with another certificate authority than this directory"
+        ));
     }
     warnings.extend(list_key_warnings(layout));
     warnings.extend(find_fixed_setting_warning(layout, map));
@@ -211,6 +212,7 @@ pub(super) fn find_zone_warning(
 }
 
 async fn check_staleness(layout: &Layout, status: &ClusterStatus) -> Result<()> {
+    status.check_authority()?;
     if let Some(name) = layout.compare_root_keys(status)? {
         let change = format!("it lacks the `rotate-root finish` that {name} has");
         bail!(describe_staleness(layout, &change));

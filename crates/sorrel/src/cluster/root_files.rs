@@ -84,11 +84,18 @@ impl Layout {
             };
             write_file_atomically(&path, credentials.to_pem())?;
         }
-        if self.summary.notifier_address.is_some() {
+        if self.summary.notifier_address.is_some() && self.get_previous_tls_file().exists() {
             let config = load_notifier_config(&self.get_config_file(ProcessId::Notifier))?;
-            let mut secrets: NotifierSecrets = load_toml(&config.secrets_file)?;
+            // The configured path may exist only on the notifier's machine.
+            let own_path = self
+                .get_process_directory(ProcessId::Notifier)
+                .join("secrets.toml");
+            let path = Some(config.secrets_file)
+                .filter(|path| path.exists())
+                .unwrap_or(own_path);
+            let mut secrets: NotifierSecrets = load_toml(&path)?;
             secrets.sign_key(&self.load_signer()?);
-            save_toml(&config.secrets_file, &secrets)?;
+            save_toml(&path, &secrets)?;
         }
         Ok(())
     }

@@ -134,10 +134,14 @@ fn load_root_file(layout: &Layout, status: &ClusterStatus, path: &Path) -> Resul
             }
         })?;
     // Only the running cluster shows that the rotation which wrote the later key was abandoned.
+    let is_confirmed =
+        2 * status.count_answers() > status.nodes.len() && status.list_untrusted_ids().is_empty();
     ensure!(
-        later_count == 0 || layout.get_previous_tls_file().exists() || status.map.is_some(),
-        "{path:?} has a later root key than {:?}, and no node answers; use the current copy of the \
-         directory, or start the nodes",
+        later_count == 0
+            || is_confirmed
+            || (layout.get_previous_tls_file().exists() && status.list_untrusted_ids().is_empty()),
+        "{path:?} has a later root key than {:?}; use the current copy of the directory, or run \
+         most nodes with the files of this one, and none with others",
         layout.get_directory()
     );
     Ok(file)
