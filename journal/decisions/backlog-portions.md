@@ -13,7 +13,7 @@
 A device with little space still takes a quarter of it at random, so a small backlog needs one download.
 
 **Measured** with `sorrel device recv` and `prune` in turn, 60 MiB of blobs and 40 MiB free, of which 8 MiB are the margin. The figures are the cells that the nodes pushed per stored cell, in one run each.
-They precede a last change that makes a portion up to an eighth larger.
+They precede [49.7](../bugs/bug-49.7-small-blobs-overfill-a-portion.md), which makes portions of small blobs smaller.
 
 | Blob | 5 KB | 100 KB | 1 MiB | 10 MiB |
 |---|---|---|---|---|

@@ -16,9 +16,18 @@ Chunks = queue.SimpleQueue[tuple[float, bytes]]
 
 
 class SlowLink:
-    """An HTTP proxy for devices, with a rate and a round trip."""
+    """An HTTP proxy for devices, with a rate and a round trip.
 
-    def __init__(self, bytes_per_s: float = float("inf"), round_trip_s: float = 0) -> None:
+    It ends each connection once that has carried `max_bytes` in one direction.
+    """
+
+    def __init__(
+        self,
+        bytes_per_s: float = float("inf"),
+        round_trip_s: float = 0,
+        max_bytes: float = float("inf"),
+    ) -> None:
+        self._max_bytes = max_bytes
         self._bytes_per_s, self._round_trip_s = bytes_per_s, round_trip_s
         self.uploaded_bytes = 0
         """The bytes that have reached a gateway."""
@@ -42,11 +51,14 @@ class SlowLink:
 
     def _read(self, source: socket.socket, chunks: Chunks) -> None:
         """Queues what `source` sends, and an empty chunk last."""
-        idle_time = 0.0
+        idle_time, byte_count = 0.0, 0
         with contextlib.suppress(OSError):
             while chunk := source.recv(int(min(1 << 16, max(256, self._bytes_per_s / 20)))):
                 idle_time = max(idle_time, time.monotonic()) + len(chunk) / self._bytes_per_s
                 chunks.put((idle_time + self._round_trip_s / 2, chunk))
+                byte_count += len(chunk)
+                if byte_count >= self._max_bytes:
+                    break
         chunks.put((0, b""))
 
     def _write(

@@ -7,7 +7,8 @@ from datetime import timedelta
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Device, create_group, parse_events
+from harness.devices import Device, Session, create_group, parse_events
+from harness.faults import SlowLink
 from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, require
 
@@ -58,16 +59,21 @@ def test_backlog_above_max_database_bytes(root):
     assert receive_in_rounds(lambda: asyncio.run(app.run_round()), 1600) == 1600
 
 
-@pytest.mark.parametrize("blob_bytes", [5000, 10 * MIB])
-def test_backlog_of_60_mib_with_40_mib_free(root, blob_bytes):
-    """With the small blobs, the mailbox has over 65,536 cells."""
+def limit_free_space(root, device, free_bytes):
+    mount_volume(root / "volume", "512M")
+    device.directory = shutil.move(device.directory, root / "volume" / device.name)
+    fill_volume(root / "volume", free_bytes)
+
+
+@pytest.mark.parametrize(
+    ("blob_count", "blob_bytes"), [(12_000, 600), (30_000, 600), (12_500, 5000), (6, 10 * MIB)]
+)
+def test_backlog_above_40_mib_of_free_space(root, blob_count, blob_bytes):
+    """With blobs of 5,000 bytes, the mailbox has over 65,536 cells."""
     cluster = Cluster(root, options=["--mailbox-quota", "128MiB"]).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
-    blob_count = 60 * MIB // blob_bytes
     phone.send_blobs([os.urandom(blob_bytes) for _ in range(blob_count)])
-    mount_volume(root / "volume", "512M")
-    laptop.directory = shutil.move(laptop.directory, root / "volume" / "laptop")
-    fill_volume(root / "volume", 40 * MIB)
+    limit_free_space(root, laptop, 40 * MIB)
 
     def run_round():
         blobs = [event for event in parse_events(laptop.run_recv(15)) if event["event"] == "blob"]
@@ -75,3 +81,30 @@ def test_backlog_of_60_mib_with_40_mib_free(root, blob_bytes):
         return len(blobs)
 
     assert receive_in_rounds(run_round, blob_count) == blob_count
+
+
+def test_connections_that_are_shorter_than_a_pass_drain_a_backlog_that_fits(root, timeout_s):
+    """The backlog has 12 MB, and one connection carries 3 MB."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(20_000) for _ in range(600)])
+    limit_free_space(root, laptop, 40 * MIB)
+    link = SlowLink(max_bytes=3_000_000)
+
+    with Session(laptop, f"--proxy={link.url}") as session:
+        assert session.wait_for_event("synced", timeout_s)
+
+    assert len(session.list_events("blob")) == 600
+
+
+def test_prune_frees_a_blob_that_is_larger_than_the_free_space(root):
+    """The database is too small for a reserve."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(10 * MIB)])
+    (event,) = laptop.receive_synced_inbox()
+    laptop.run_command("prune")
+    limit_free_space(root, laptop, 8 * MIB)
+
+    result = laptop.run_command("prune", "--through", event["cursor"], check=False)
+
+    assert result.returncode == 0, result.stderr
+    assert shutil.disk_usage(root / "volume").free > 17 * MIB

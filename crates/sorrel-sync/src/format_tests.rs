@@ -118,6 +118,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         Quarantine,
         BacklogOrder,
         UnorderedBytes,
+        FittingCells,
     ]
 };
 
@@ -283,7 +284,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
         Singleton::UnprovenSeqs => Fixtures::assert_samples::<Option<ByDevice<u64>>>,
         Singleton::BacklogOrder => Fixtures::assert_samples::<delivery::portions::BacklogOrder>,
-        Singleton::UnorderedBytes => Fixtures::assert_samples::<u64>,
+        Singleton::UnorderedBytes | Singleton::FittingCells => Fixtures::assert_samples::<u64>,
         Singleton::PackedSeqs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
         Singleton::AwaitedConfirmations | Singleton::ExcludedSenders | Singleton::HeardPeers => {

@@ -72,6 +72,40 @@ fn receives_the_backlog_of_two_authors_in_a_group_of_three() {
     assert_eq!(read_blobs, blobs);
 }
 
+#[test]
+fn receives_a_backlog_that_follows_a_deleted_blob() {
+    let mut simulation = Simulation::from_seed(5);
+    let [author, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let drafts = send_until_sent(&mut simulation, author, 1);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+    simulation.delete_blobs(author, &drafts);
+    simulation.run_for(MINUTE);
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert_eq!(simulation.list_read_blobs(laptop), blobs);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 48.1")]
+fn receives_a_backlog_whose_author_was_replaced() {
+    let mut simulation = Simulation::from_seed(6);
+    let [author, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+    let successor = simulation.add_device(author);
+    simulation.run_until(|simulation| simulation.list_inbox(successor) == blobs);
+    simulation.remove_device(successor, author).unwrap();
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert!(
+        simulation.list_read_blobs(laptop) == blobs,
+        "known issue: 48.1"
+    );
+}
+
 /// It acks nothing in the mailbox of its original, so each pass has the earlier portions too.
 #[test]
 fn copy_receives_the_backlog_of_its_original() {

@@ -29,6 +29,11 @@ pub trait Storage: 'static {
         Ok(None)
     }
 
+    /// Returns whether what a transaction rewrites takes those free bytes too, as a write-ahead log does.
+    fn is_log_limited(&self) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
     /// Starts an exclusive transaction. Returns whether another process has committed since this
     /// handle's previous transaction.
     fn begin(&mut self) -> Result<bool, StorageError>;

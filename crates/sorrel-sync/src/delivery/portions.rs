@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sorrel_wire::codec;
+use sorrel_wire::{CellId, codec};
 
 use super::reassembly::{FragmentGroups, Fragments, MessageId, Reassembly};
 use crate::base::database::{Cached, Database, Direction, Singleton};
@@ -38,35 +38,48 @@ const SPARE_RATIO: u64 = 8;
 const STORED_CELL_BYTES: u64 = 1400;
 const STORED_MESSAGE_BYTES: u64 = 600;
 
+/// What a transaction writes to the log for each orphan that it applies, about. One cell can make all applicable.
+const APPLIED_RECORD_BYTES: u64 = 2200;
+
+/// Skipped cells from which a pass estimates the number of the remaining ones.
+const SAMPLED_CELL_COUNT: usize = 128;
+
 /// The order takes at most about a sixth of the free space.
 const FREE_BYTES_PER_ORDER_ENTRY: u64 = 64;
 
-/// The ID and the number of skipped cells of each message, beginning with those that the inbox needs first.
-pub(crate) type BacklogOrder = Vec<(u64, u16)>;
+/// The ID and the numbers of skipped cells and of records of each message. The inbox needs the first ones first.
+pub(crate) type BacklogOrder = Vec<(u64, u16, u16)>;
 
 #[derive(Default)]
 pub(crate) struct Portions {
     order: Cached<BacklogOrder>,
     /// The storage that cells outside of a portion have taken in a low space, since the last drain or pass.
     unordered_bytes: Cached<u64>,
+    /// The cells that an unfinished pass has estimated to remain, if they fit. Connections may be too short for any
+    /// pass, so the next ones store that many in any order.
+    fitting_count: Cached<u64>,
     /// That of the open subscription, from its first data cell on.
     pass: Option<Pass>,
 }
 
 struct Pass {
+    /// [`APPLIED_RECORD_BYTES`], or zero if the log takes none of the free space.
+    applied_record_bytes: u64,
     portion_ids: BTreeSet<u64>,
     /// The storage that the cells of the portion still need.
     pending_bytes: u64,
     /// The portion is the rest of the order, so cells that have arrived since may be stored too.
     is_last: bool,
     skipped: BTreeMap<MessageId, SkippedMessage>,
+    /// The first skipped cells, each with the number of fragments of its message.
+    samples: Vec<(CellId, u16)>,
 }
 
 #[derive(Default)]
 struct SkippedMessage {
     cell_count: u16,
-    /// Unknown until the first fragment has arrived.
-    rank: Option<Rank>,
+    /// The rank and the number of records, once the first fragment has arrived.
+    start: Option<(Rank, u16)>,
 }
 
 /// How far the first record of a message is beyond the head of its stream, and its sequence number.
@@ -79,6 +92,7 @@ impl Portions {
         direction: Direction,
     ) -> StorageResult {
         (self.order).transfer_state(database, Singleton::BacklogOrder, direction)?;
+        (self.fitting_count).transfer_state(database, Singleton::FittingCells, direction)?;
         (self.unordered_bytes).transfer_state(database, Singleton::UnorderedBytes, direction)
     }
 
@@ -87,8 +101,8 @@ impl Portions {
     }
 
     pub fn handle_drain(&mut self) {
-        if !self.order.is_empty() || *self.unordered_bytes > 0 {
-            (*self.order, *self.unordered_bytes) = (Vec::new(), 0);
+        if !self.order.is_empty() || *self.unordered_bytes > 0 || *self.fitting_count > 0 {
+            (*self.order, *self.unordered_bytes, *self.fitting_count) = (Vec::new(), 0, 0);
         }
     }
 
@@ -102,7 +116,15 @@ impl Portions {
         (history, reassembly): (&History, &mut Reassembly),
         context: &mut Context,
     ) -> StorageResult<BTreeSet<MessageId>> {
-        let pass = (self.pass).get_or_insert_with(|| Pass::new(&self.order, free_bytes));
+        let pass = match &mut self.pass {
+            Some(pass) => pass,
+            pass => pass.insert(Pass::new(
+                &self.order,
+                free_bytes,
+                history,
+                &context.database,
+            )?),
+        };
         let (mut other_ids, mut other_bytes) = (BTreeSet::new(), 0);
         for (&id, fragments) in groups.iter() {
             let cell_bytes = STORED_CELL_BYTES * fragments.len() as u64;
@@ -116,10 +138,16 @@ impl Portions {
         if other_ids.is_empty() {
             return Ok(other_ids);
         }
-        let unreserved_bytes = free_bytes.saturating_sub(pass.pending_bytes);
+        let unreserved_bytes = free_bytes.saturating_sub(
+            pass.pending_bytes + history.count_orphans() * pass.applied_record_bytes,
+        );
         if pass.skipped.is_empty() {
+            let cell_count = other_ids.iter().map(|id| groups[id].len() as u64).sum();
             let total_bytes = *self.unordered_bytes + other_bytes;
             if free_bytes < MIN_FREE_BYTES || unreserved_bytes >= LOW_SPACE_BYTES + other_bytes {
+                return Ok(BTreeSet::new());
+            } else if *self.fitting_count >= cell_count {
+                *self.fitting_count -= cell_count;
                 return Ok(BTreeSet::new());
             } else if pass.is_last
                 && total_bytes <= (unreserved_bytes + *self.unordered_bytes) / UNORDERED_RATIO
@@ -138,8 +166,8 @@ impl Portions {
             let message = pass.skipped.entry(id).or_default();
             message.cell_count =
                 (message.cell_count.saturating_add(fragments.len() as u16)).min(id.fragment_count);
-            let rank = (fragments.get(&0)).map(|start| compute_rank(start, history));
-            message.rank = message.rank.or(rank);
+            let start = (fragments.get(&0)).map(|start| parse_start(start, history));
+            message.start = message.start.or(start);
             skipped_ids.insert(id);
         }
         match skipped_ids.is_empty() || context.status_pass.start_portion(context.timers.get_now())
@@ -147,6 +175,34 @@ impl Portions {
             true => Ok(skipped_ids),
             false => Err(StorageError::Full),
         }
+    }
+
+    /// Takes the cells that [`Self::skip_messages`] has skipped, and estimates from the first ones whether all fit.
+    pub fn sample_cells(&mut self, cells: &[(CellId, MessageId)], free_bytes: u64) {
+        let Some(pass) =
+            (self.pass.as_mut()).filter(|pass| pass.samples.len() < SAMPLED_CELL_COUNT)
+        else {
+            return;
+        };
+        (pass.samples).extend(
+            cells
+                .iter()
+                .map(|&(cell_id, id)| (cell_id, id.fragment_count)),
+        );
+        if pass.samples.len() < SAMPLED_CELL_COUNT {
+            return;
+        }
+        let record_bytes = STORED_MESSAGE_BYTES + pass.applied_record_bytes;
+        let sizes = (pass.samples.iter()).map(|&(_, fragment_count)| {
+            STORED_CELL_BYTES + record_bytes / u64::from(fragment_count)
+        });
+        let cell_bytes = sizes.sum::<u64>() / pass.samples.len() as u64;
+        let cell_count = estimate_cell_count(pass.samples.iter().map(|&(cell_id, _)| cell_id));
+        let max_count = free_bytes.saturating_sub(pass.pending_bytes) / cell_bytes;
+        *self.fitting_count = match cell_count <= max_count - max_count / SPARE_RATIO {
+            true => cell_count,
+            false => 0,
+        };
     }
 
     /// Stores the order of the messages that the pass has skipped. Returns whether the next pass should follow at
@@ -161,38 +217,53 @@ impl Portions {
         };
         let mut messages = Vec::new();
         for (id, message) in pass.skipped {
-            let rank = match message.rank {
+            let start = match message.start {
                 None => (reassembly.read_stored_start(id, database)?)
-                    .map(|start| compute_rank(&start, history)),
-                rank => rank,
+                    .map(|start| parse_start(&start, history)),
+                start => start,
             };
             // A message without its first fragment cannot be joined yet.
-            let rank = rank.unwrap_or((u64::MAX, 0));
-            messages.push((rank, id.message_id, message.cell_count));
+            let (rank, record_count) = start.unwrap_or(((u64::MAX, 0), 1));
+            messages.push((rank, (id.message_id, message.cell_count, record_count)));
         }
         messages.sort_unstable();
         let free_bytes = database.storage.estimate_free_bytes()?.unwrap_or(0);
-        let order = messages.iter().map(|&(_, id, cell_count)| (id, cell_count));
+        let order = messages.iter().map(|&(_, entry)| entry);
         *self.order =
             Vec::from_iter(order.take((free_bytes / FREE_BYTES_PER_ORDER_ENTRY) as usize));
-        *self.unordered_bytes = 0;
-        let portion_count = Pass::new(&self.order, free_bytes).portion_ids.len();
+        (*self.unordered_bytes, *self.fitting_count) = (0, 0);
+        let portion_count = Pass::new(&self.order, free_bytes, history, database)?
+            .portion_ids
+            .len();
         Ok(portion_count > 0 && (pass.portion_ids.is_empty() || portion_count == messages.len()))
     }
 }
 
 impl Pass {
-    fn new(order: &BacklogOrder, free_bytes: u64) -> Self {
+    fn new(
+        order: &BacklogOrder,
+        free_bytes: u64,
+        history: &History,
+        database: &Database,
+    ) -> StorageResult<Self> {
+        let applied_record_bytes =
+            APPLIED_RECORD_BYTES * u64::from(database.storage.is_log_limited()?);
         let (mut portion_ids, mut pending_bytes, mut largest_bytes) = (BTreeSet::new(), 0, 0);
-        for &(id, cell_count) in order {
+        // The orphans may also wait for a repair, so they must not keep every portion small.
+        let mut applied_bytes =
+            (history.count_orphans() * applied_record_bytes).min(free_bytes / 2);
+        for &(id, cell_count, record_count) in order {
             let content_bytes = u64::from(cell_count) * FRAGMENT_BYTES as u64;
-            let stored_bytes = u64::from(cell_count) * STORED_CELL_BYTES + STORED_MESSAGE_BYTES;
+            let stored_bytes = u64::from(cell_count) * STORED_CELL_BYTES
+                + u64::from(record_count) * STORED_MESSAGE_BYTES;
             // The transaction that joins a message needs its size once more.
             largest_bytes = content_bytes.max(largest_bytes);
+            applied_bytes += u64::from(record_count) * applied_record_bytes;
+            let spare_bytes = (largest_bytes + applied_bytes).max(free_bytes / SPARE_RATIO);
             let needed_bytes = match portion_ids.is_empty() {
                 // The estimate must not keep out the next blob.
                 true => content_bytes,
-                false => pending_bytes + stored_bytes + largest_bytes.max(free_bytes / SPARE_RATIO),
+                false => pending_bytes + stored_bytes + spare_bytes,
             };
             if needed_bytes > free_bytes {
                 break;
@@ -200,12 +271,14 @@ impl Pass {
             portion_ids.insert(id);
             pending_bytes += stored_bytes;
         }
-        Self {
+        Ok(Self {
+            applied_record_bytes,
             is_last: portion_ids.len() == order.len(),
             portion_ids,
             pending_bytes,
             skipped: BTreeMap::new(),
-        }
+            samples: Vec::new(),
+        })
     }
 }
 
@@ -230,13 +303,26 @@ fn is_stored(
     Ok(true)
 }
 
-/// Ranks the message that begins with `start`. A deletion frees space wherever it is in its stream, so it is first.
-fn compute_rank(mut start: &[u8], history: &History) -> Rank {
+/// Estimates how many cells the relay pushes from the first of `cell_ids` on, before those of the other priority.
+///
+/// It pushes them by ascending ID, and IDs are uniformly random. The quartiles ignore new cells that have overtaken.
+fn estimate_cell_count(cell_ids: impl Iterator<Item = CellId>) -> u64 {
+    let mut positions = Vec::from_iter(cell_ids.map(|id| u128::from_be_bytes(id.0) as f64));
+    positions.sort_by(f64::total_cmp);
+    let quarter_count = positions.len() / 4;
+    let (first, last) = (positions[quarter_count], positions[3 * quarter_count]);
+    let later_count = (2 * quarter_count) as f64 * (u128::MAX as f64 - first) / (last - first);
+    (later_count as u64).saturating_add(quarter_count as u64)
+}
+
+/// Returns the rank and the number of records of the message that begins with `start`. A deletion frees space
+/// wherever it is in its stream, so it is first.
+fn parse_start(mut start: &[u8], history: &History) -> (Rank, u16) {
     let record_count = codec::decode_next(&mut start).unwrap_or(0_usize);
     let mut copies =
         (0..record_count).map_while(|_| codec::decode_next::<RecordCopy>(&mut start).ok());
     let first = copies.find(|copy| !matches!(copy.share, Some(ShareCopy::Attached(_))));
-    match first.filter(|copy| copy.header.get_kind() != RecordKind::Deletion) {
+    let rank = match first.filter(|copy| copy.header.get_kind() != RecordKind::Deletion) {
         Some(RecordCopy { header, .. }) => {
             let stream = history.get_stream(header.author);
             let head_seq = stream.map_or(0, |stream| stream.get_highest_seq());
@@ -246,5 +332,29 @@ fn compute_rank(mut start: &[u8], history: &History) -> Rank {
             )
         }
         None => (0, 0),
+    };
+    (rank, u16::try_from(record_count).unwrap_or(u16::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn estimates_the_remaining_cells_beside_new_ones() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut cell_ids = Vec::from_iter((0..40_000).map(|_| CellId(rng.random())));
+        cell_ids.sort();
+        for start in [0, 20_000, 39_000] {
+            let new_ids = [(); 8].map(|()| CellId(rng.random()));
+            let samples = cell_ids[start..][..120].iter().copied().chain(new_ids);
+
+            let ratio = estimate_cell_count(samples) as f64 / (40_000 - start) as f64;
+
+            assert!((0.7..1.4).contains(&ratio), "start={start} ratio={ratio}");
+        }
     }
 }

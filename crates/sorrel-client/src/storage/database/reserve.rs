@@ -36,6 +36,13 @@ impl SqliteStorage {
                 .is_ok_and(|free_bytes| free_bytes < wal_bytes + 2 * RESERVE_BYTES)
     }
 
+    /// Returns whether `written_bytes` fit into the log, if need be with the space of the reserve.
+    pub(in crate::storage) fn has_room_for_erasure(&self, written_bytes: u64) -> bool {
+        let reserve_bytes = read_reserve_bytes(&self.get_directory().join(RESERVE_FILE_NAME));
+        !read_free_bytes(self.get_directory())
+            .is_ok_and(|free_bytes| free_bytes + reserve_bytes.unwrap_or(0) < written_bytes)
+    }
+
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
         let _ = resize_reserve(self.get_directory(), compute_refill);

@@ -21,6 +21,10 @@ impl Components {
             if self.outbox.is_busy() && context.status_pass.may_await_uploads(now) {
                 return Ok(());
             }
+            // The author has released the copies of its deleted blobs, and the portion may follow them.
+            if !context.status_pass.drops_records() {
+                self.history.fill_erased_gaps(&self.roster, context)?;
+            }
             // In a pair, a recipient needs nobody's word to prune.
             if group.peers.len() > 1 {
                 self.begin_writes(&group, context)?;
