@@ -9,6 +9,8 @@ destroyed a page of the missed IDs. The first fix of 23.300 removed most of the 
 
 **Fix.** [Checks replace the timeouts, and each peer has a window](../decisions/request-checks.md). A node keeps its last two missed pages. Drops, losses and failed pulls are counted, and the queues are metrics.
 
+With a pause of 75 s and threads half as fast, all replicas had caught up 39 s after the last send, and had listed 265,000 entries. With only the first fix it was 53 s and 4.9 million (one run each, on a busy machine).
+
 **Cost.** Two new messages between nodes, used only while a request is late.
 
 **Test.** `repair_on_slow_threads_repeats_no_step` and `failed_pull_destroys_no_missed_change` in `sorrel-relay`, the simulator's fault `slow-cpu`, and `benchmarks/slow-threads repair`.

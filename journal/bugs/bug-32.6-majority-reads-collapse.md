@@ -8,6 +8,8 @@
 
 **Fix.** [The same](../decisions/request-checks.md). The first step of a read only compares summaries, which needs no queue. Bulk steps go to the oldest read, and an ended subscription cancels its steps at the peer.
 
+With a pause of 45 s and threads half as fast, the empty mailboxes synced in 1.2 s. With only the first fix of 23.300 they took 18.5 s (one run each, on a busy machine).
+
 **Cost.** A read of a mailbox that differs may take one more round trip.
 
 **Test.** `majority_reads_on_slow_threads_all_end_and_delay_no_empty_mailbox` and `peer_drops_the_steps_of_subscriptions_that_have_ended` in `sorrel-relay`, and `benchmarks/slow-threads reads`.

@@ -13,7 +13,7 @@ work that was only slow, while the expired work still ran. So every retry has to
 | Option | Result |
 |---|---|
 | A timeout of 100 s | The 0.4.0 scenario caught up in 15 s. It only moves the threshold, and a lost request then costs 100 s. |
-| Repeat a late request with backoff, and limit repair's share ([23.300](../bugs/bug-23.300-repair-sustains-an-overload.md)) | Both scripts pass, mostly because mailboxes are no longer listed. The peer still executed every copy, nothing bounded its queue, and a missed page was still deleted when sent. A read failed after five timeouts, and an empty mailbox waited behind all others. |
+| Repeat a late request with backoff, and limit repair's share ([23.300](../bugs/bug-23.300-repair-sustains-an-overload.md)) | Both scenarios pass, mostly because mailboxes are no longer listed. The peer still executed every copy, nothing bounded its queue, and a missed page was still deleted when sent. A read failed after five timeouts, and an empty mailbox waited behind all others. |
 | A deadline in each request | It needs a common clock, or an estimate of the queue. Work that expires just before its turn gives a goodput of zero. |
 | **Checks and windows** | Chosen. The listed entries of `slow_threads.rs` are the same at 10 and at 5 bulk steps a second: 961,081 for repair, and 485,664 for the reads. |
 
@@ -49,5 +49,10 @@ Bulk steps go to the oldest pull, so that reads finish one after another. Small 
 | Gateway's queue | 10 s | `Overloaded` | The write has not been sent. A closed connection's writes are dropped. |
 | Subscription at a gateway | A failure, or 70 ms of silence after a ping | Another node, six times | The old one is ended first, which cancels its steps. None moves if half of the nodes are silent. |
 | Admission | 3 s | A retry time | The rate falls while subscriptions are slow. |
+
+A node with a backlog probes each link ten times a second, however late the echoes are. That rate is fixed, and about a thousandth of a thread.
+
+The simulator's fault `slow-cpu` can queue a node's inputs for many seconds. One of 150 seeds with much of it (7400084) then exceeded the 10 s for an answer, with a write that passed several such queues.
+That deadline now pauses while the inputs of a slowed node wait over 1 s, as it does in a partition.
 
 Nodes and gateways do not share the cause of 32.5, in which one repair starts others. Their only broadcast is the heartbeat, whose rate is fixed, and a difference in it starts at most one pull per shard and peer.

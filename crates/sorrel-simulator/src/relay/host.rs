@@ -158,7 +158,7 @@ impl Host {
     pub fn handle_arrival(&mut self, world: &mut World, arrival: Arrival) {
         match (&mut self.process, arrival) {
             (Some(process), arrival) => {
-                process.inbox.push_back(arrival);
+                process.inbox.push_back((world.get_now(), arrival));
                 self.request_wake(world);
             }
             (None, Arrival::Packet(from, packet)) if self.has_power => {
@@ -166,6 +166,13 @@ impl Host {
             }
             (None, _) => {}
         }
+    }
+
+    /// Returns for how long the oldest input has waited for a slowed CPU.
+    pub fn measure_cpu_backlog(&self, now: Duration) -> Duration {
+        let process = (self.process.as_ref()).filter(|_| self.cpu.slowdown > 0 && !self.is_paused);
+        let oldest = process.and_then(|process| process.inbox.front());
+        oldest.map_or(Duration::ZERO, |(arrived_at, _)| now - *arrived_at)
     }
 
     pub fn request_wake(&mut self, world: &mut World) {

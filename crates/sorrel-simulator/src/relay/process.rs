@@ -31,7 +31,8 @@ pub(super) struct Process {
     pub executor: ManualExecutor,
     pub links: Links,
     /// What has arrived since the event loop last ran.
-    pub inbox: VecDeque<Arrival>,
+    /// With their arrival times.
+    pub inbox: VecDeque<(Duration, Arrival)>,
     /// The origin of this process's monotonic clock.
     pub started_at: Duration,
     /// What this process has last written to its runtime file.
@@ -99,7 +100,7 @@ impl Process {
     pub fn run_step(&mut self, world: &mut World, cpu: &mut CpuBudget) -> Result<bool, StoreError> {
         let mut proposals = Vec::new();
         cpu.start_round(self.node.get_counters());
-        while let Some(arrival) =
+        while let Some((_, arrival)) =
             (self.inbox).pop_front_if(|_| cpu.admit_arrival(self.node.get_counters()))
         {
             match arrival {

@@ -21,14 +21,19 @@ impl Cluster {
         self.send_write(route, mailbox, self.build_update(append, release))
     }
 
-    /// Sends one append through the coordinator `node_id`. Only the oracle sees its answer.
-    pub fn start_append(&mut self, node_id: NodeId, mailbox: MailboxIndex, cells: &[CellIndex]) {
-        self.start_write(
-            node_id.into(),
-            mailbox,
-            self.build_update(cells, &[]),
-            false,
-        );
+    /// Sends one append through `route`, and returns its tag for [`Self::take_outcome`].
+    pub fn start_append(
+        &mut self,
+        route: impl Into<Route>,
+        mailbox: MailboxIndex,
+        cells: &[CellIndex],
+    ) -> Tag {
+        self.start_write(route.into(), mailbox, self.build_update(cells, &[]), false)
+    }
+
+    /// Returns the answer to the write `tag`, if it has arrived.
+    pub fn take_outcome(&mut self, tag: Tag) -> Option<WriteOutcome> {
+        self.clients.outcomes.remove(&tag)
     }
 
     /// Sends one probe through the coordinator `node_id` and waits for its answer.

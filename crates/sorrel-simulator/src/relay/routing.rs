@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -18,6 +19,9 @@ use super::world::World;
 
 /// The chance that a gateway asks for the node list in one tick of the cluster.
 const QUERY_PROBABILITY: f64 = 0.25;
+
+/// While the inputs of any node wait longer for its CPU, all count as stalled. A request may pass several.
+const MAX_CPU_BACKLOG: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Returns the key that devices pin.
@@ -117,6 +121,8 @@ impl Cluster {
 
     /// Lets the gateways dial and discover nodes, and checks their deadlines.
     pub(super) fn tick_gateways(&mut self) {
+        let has_cpu_backlog = (self.hosts.values())
+            .any(|host| host.measure_cpu_backlog(self.world.get_now()) > MAX_CPU_BACKLOG);
         for route in self.gateways.keys().copied().collect::<Vec<_>>() {
             let address = Address::Gateway(route);
             let reachable_ids: Vec<NodeId> = (self.gateways[&route].process.iter())
@@ -141,8 +147,8 @@ impl Cluster {
                 process.restart_deadlines(now);
                 continue;
             }
-            let result =
-                process.check_nodes(now, &mut self.oracle, |id| reachable_ids.contains(&id));
+            let is_reachable = |id| !has_cpu_backlog && reachable_ids.contains(&id);
+            let result = process.check_nodes(now, &mut self.oracle, is_reachable);
             world.unwrap_or_report(result.and(process.check_router(now)));
             // An operator reloads a gateway whose nodes have all left the cluster.
             let mut members = world.committed_map.list_nodes();

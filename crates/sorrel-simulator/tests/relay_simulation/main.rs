@@ -12,6 +12,7 @@ mod record_checks;
 mod repair;
 mod restarts;
 mod schedules;
+mod slow_nodes;
 mod start_rule;
 
 use sorrel_simulator::relay::{Cluster, ClusterOptions, MailboxIndex, Violation};
