@@ -10,6 +10,8 @@ its sample only if it is slow, so the median of every healthy node covered only 
 **Fix.** A node whose median shows a backlog also probes its live links without a sample. Counting those as zero would hide a slow node in a large, quiet pod. A lagging node
 [declines](bug-45.3-partition-leaves-sends-unconfirmed.md) the writes that it would refuse.
 
+At first it also probed the links that had never had a probe. Their first round trip became their minimum, so they showed no backlog, and a slow node with many such links stopped reporting its lag. An existing test found that.
+
 **Cost.** One probe per link and second, on a node with a backlog.
 
 **Test.** `nodes_of_a_slow_zone_report_their_lag_on_a_quiet_relay` in `sorrel-relay`, and `regressions/tests/test_node_link_delay.py`.

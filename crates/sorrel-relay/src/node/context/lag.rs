@@ -179,8 +179,9 @@ impl LinkProbes {
             (self.sample).take_if(|sample| now >= sample.received_at + SAMPLE_LIFETIME);
         }
         // The end of a backlog must be noticed even if the link has fallen quiet.
+        // The first probe of a link would make the current backlog its minimum, and so show none.
         let is_due = is_store_stalled
-            || (needs_sample && self.sample.is_none() && self.unanswered_since.is_none())
+            || (needs_sample && self.min_round_trip.is_some() && self.find_backlog(now).is_none())
             || self.unprobed_message_count >= MESSAGES_PER_PROBE
             || self.find_backlog(now) > Some(LAG_MARGIN);
         if is_due {
