@@ -119,6 +119,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         BacklogOrder,
         UnorderedBytes,
         FittingCells,
+        AnswerAttachments,
+        SkippedCopies,
+        AdderWait,
     ]
 };
 
@@ -199,6 +202,11 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<ByDevice<delivery::evictions::PrefixRelease>>
         }
         Singleton::Quarantine => assert_tagged_samples::<delivery::quarantine::StoredQuarantine>,
+        Singleton::AnswerAttachments => {
+            assert_tagged_samples::<ByDevice<delivery::transfers::Attachments>>
+        }
+        Singleton::SkippedCopies => Fixtures::assert_samples::<delivery::outbox::SkippedCopies>,
+        Singleton::AdderWait => Fixtures::assert_samples::<Option<device::components::AdderWait>>,
         Singleton::DeletionQueue => {
             assert_tagged_samples::<delivery::deletion_queue::StoredDeletionQueue>
         }

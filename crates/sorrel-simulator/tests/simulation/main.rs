@@ -10,6 +10,7 @@ mod cluster;
 mod copies;
 mod custody;
 mod deferrals;
+mod deletion_transfers;
 mod deletions;
 mod delivery;
 mod departures;

@@ -5,6 +5,7 @@
 
 mod leases;
 mod recipients;
+mod skipped_copies;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::RefusalReason;
 
 use self::leases::UploadLeases;
+pub(crate) use self::skipped_copies::SkippedCopies;
 use self::uploads::PeerUpload;
 
 pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
@@ -47,6 +49,9 @@ pub(crate) struct Outbox {
     /// By recipient and own stream: the last record whose copy [`Self::rewind_once`] has repeated.
     rewound_seqs: Cached<BTreeMap<DeviceId, Vec<u64>>>,
     history_seqs: Cached<BTreeMap<DeviceId, HistorySeqs>>,
+    skipped_copies: Cached<SkippedCopies>,
+    /// Those of this commit, by recipient.
+    new_skips: Vec<(DeviceId, BlobId)>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
     leases: UploadLeases,
 
@@ -112,6 +117,7 @@ impl Outbox {
             .transfer_state(database, Singleton::RewoundSeqs, direction)?;
         self.history_seqs
             .transfer_state(database, Singleton::HistorySeqs, direction)?;
+        (self.skipped_copies).transfer_state(database, Singleton::SkippedCopies, direction)?;
         self.stored
             .transfer_state(database, Singleton::Outbox, direction)
     }
@@ -236,6 +242,7 @@ impl Outbox {
     ) {
         self.probed_peer_ids.clear();
         self.rewound_seqs.clear();
+        self.restart_skipped_copies(|peer_id| group.peers.contains_key(&peer_id));
         self.history_seqs
             .retain(|peer_id, _| group.peers.contains_key(peer_id));
         for peer_id in group.iterate_peer_ids() {
@@ -366,7 +373,7 @@ impl Outbox {
             let stream = &self.stored.streams[index];
             let uploaded_seqs = group
                 .iterate_peer_ids()
-                .map(|id| stream.get_uploaded_seq(id, history));
+                .map(|id| self.find_announced_seq(stream, id, history));
             let sole_seq = sole_seqs.as_ref().and_then(|seqs| seqs.get(index).copied());
             let sent_seq = uploaded_seqs
                 .min()

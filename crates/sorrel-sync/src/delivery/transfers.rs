@@ -1,6 +1,7 @@
 //! Uploads records that this device holds: in answer to a repair request, or as a redeposit.
 
 mod answer;
+mod attachments;
 mod copy_keys;
 mod inspection;
 mod redeposits;
@@ -14,6 +15,8 @@ use sorrel_wire::mailbox::RefusalReason;
 
 pub(crate) use self::answer::MAX_PACKED_BYTES;
 use self::answer::{Progress, find_lacked_record, omit_outbox, pack_records};
+pub(crate) use self::attachments::Attachments;
+use self::attachments::plan_attachments;
 pub(crate) use self::copy_keys::derive_copy_keys;
 #[cfg(test)]
 pub(crate) use self::copy_keys::derive_redeposit_keys;
@@ -22,16 +25,19 @@ pub(crate) use self::redeposits::RewindBackoff;
 use self::redeposits::{RedepositState, Section};
 pub(crate) use self::unread::UnreadAnswer;
 use crate::base::database::{Cached, Database, Direction, Singleton};
+use crate::base::encoding::Tagged;
 use crate::base::identities::Identities;
 use crate::base::identity::DeviceId;
-use crate::base::record::RecordId;
+use crate::base::record::{RecordId, RecordKind};
 use crate::base::storage::StorageResult;
 use crate::base::timers::Timer;
 use crate::delivery::evictions::EvictionLedger;
 use crate::delivery::outbox::Outbox;
 use crate::history::History;
 use crate::message::envelope::CellSealer;
-use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairAnswer, RepairRequest};
+use crate::message::{
+    DeletionDigest, LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairAnswer, RepairRequest,
+};
 use crate::peers::holders::Holders;
 use crate::peers::peer_table::PeerTable;
 use crate::roster::Roster;
@@ -47,6 +53,8 @@ const MAX_QUEUED_BLOB_COUNT: usize = 2;
 pub(crate) struct Transfers {
     /// The requests of the current epoch, until their senders withdraw them.
     answers: Cached<BTreeMap<DeviceId, Answer>>,
+    /// For some of those answers.
+    attachments: Cached<BTreeMap<DeviceId, Attachments>, Tagged>,
     retired_answers: Cached<Vec<UnreadAnswer>>,
     partial_messages: Cached<PartialMessages>,
     redeposit_state: RedepositState,
@@ -73,7 +81,11 @@ pub(crate) struct Answer {
 
 /// What the confirmation of a message means.
 enum Label {
-    Answer { nonce: u64, progress: Progress },
+    Answer {
+        nonce: u64,
+        progress: Progress,
+        deletion_ids: Vec<RecordId>,
+    },
     Redeposit(Section),
 }
 
@@ -117,6 +129,7 @@ impl Transfers {
             .transfer_state(database, Singleton::RetiredAnswers, direction)?;
         self.partial_messages
             .transfer_state(database, Singleton::PartialMessages, direction)?;
+        (self.attachments).transfer_state(database, Singleton::AnswerAttachments, direction)?;
         self.redeposit_state.transfer_state(database, direction)?;
         self.refusals
             .transfer_state(database, Singleton::TransferRefusals, direction)?;
@@ -174,26 +187,37 @@ impl Transfers {
 
     /// Returns the answer for a status, once the relay has confirmed all its records.
     pub fn get_answer(&self, peer_id: DeviceId) -> Option<RepairAnswer> {
-        let answer = self.answers.get(&peer_id)?;
+        let answer = (self.answers.get(&peer_id)).filter(|answer| !answer.is_push())?;
         let lacked = answer.lacked.as_ref()?;
+        let has_attachments = self.count_attachment_messages(peer_id) > 0;
         answer.progress.ranges.is_empty().then(|| RepairAnswer {
             nonce: answer.request.nonce,
             last_sent: answer.progress.last_sent,
             lacked: lacked.clone(),
+            has_attachments: has_attachments.then_some(true),
         })
     }
 
     /// Takes the request in the newest status of `peer_id`. [`Self::plan_answers`] starts on it.
-    pub fn apply_request(&mut self, peer_id: DeviceId, request: Option<RepairRequest>) {
+    pub fn apply_request(
+        &mut self,
+        peer_id: DeviceId,
+        (request, digests): (Option<RepairRequest>, Option<&[DeletionDigest]>),
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult {
         let known_nonce = self
             .answers
             .get(&peer_id)
             .map(|answer| answer.request.nonce);
-        if known_nonce == request.as_ref().map(|request| request.nonce) {
-            return;
+        if known_nonce == request.as_ref().map(|request| request.nonce)
+            || request.is_none() && self.is_pushing(peer_id)
+        {
+            return Ok(());
         }
         self.uploads.remove(&peer_id);
         self.answers.remove(&peer_id);
+        self.attachments.remove(&peer_id);
         if let Some(mut request) = request {
             request.ranges.truncate(MAX_REPAIR_RANGES);
             let answer = Answer {
@@ -203,7 +227,12 @@ impl Transfers {
                 messages: VecDeque::new(),
             };
             self.answers.insert(peer_id, answer);
+            if let Some(digests) = digests {
+                let shared_seqs = history.find_shared_deletions(digests, database)?;
+                (self.attachments).insert(peer_id, Attachments::from_shared_seqs(shared_seqs));
+            }
         }
+        Ok(())
     }
 
     /// Serves the requested ranges that this device has, or has gained in the streams of
@@ -223,7 +252,7 @@ impl Transfers {
                         && lacked.iter().any(|lacked| lacked.id == id)
                 })
             };
-            let (mut gained, mut lacked, mut pruned) =
+            let (mut gained, mut lacked, mut attached) =
                 (Vec::new(), Vec::new(), Vec::<RecordRange>::new());
             for &range in answer
                 .request
@@ -239,20 +268,18 @@ impl Transfers {
                 )? {
                     Some(record) => {
                         lacked.push(record);
-                        // After a fork, the requester may have other records with the numbers below the range.
-                        let earlier = pruned
-                            .iter()
-                            .rfind(|earlier| earlier.author == range.author);
-                        let after_seq = earlier
-                            .map_or(0, |earlier| earlier.last.seq)
-                            .min(range.after_seq);
-                        let range = RecordRange { after_seq, ..range };
-                        if answer.lacked.is_none()
-                            && history
-                                .find_pruned_deletion(&range, &mut context.database)?
-                                .is_some()
-                        {
-                            pruned.push(range);
+                        if answer.lacked.is_none() {
+                            let shared_seqs =
+                                (self.attachments.get(&peer_id)).map(|known| &known.shared_seqs);
+                            let shared_seq =
+                                shared_seqs.and_then(|seqs| seqs.get(&range.author).copied());
+                            let database = &mut context.database;
+                            attached.extend(plan_attachments(
+                                range,
+                                (&attached, shared_seq),
+                                history,
+                                database,
+                            )?);
                         }
                     }
                     None => gained.push(range),
@@ -263,7 +290,7 @@ impl Transfers {
             }
             let answer = self.answers.get_mut(&peer_id).expect("the key was listed");
             let lacked = answer.lacked.get_or_insert(lacked);
-            answer.progress.ranges.extend(pruned);
+            answer.progress.ranges.extend(attached);
             for range in gained {
                 lacked.retain(|lacked| lacked.id != range.get_last_id());
                 answer.progress.ranges.extend(omit_outbox(
@@ -288,7 +315,15 @@ impl Transfers {
             context.counters.request_steps += u64::from(upload.apply_replies(context));
             while let Some(label) = upload.pop_confirmed() {
                 match label {
-                    Label::Answer { nonce, progress } => {
+                    Label::Answer {
+                        nonce,
+                        progress,
+                        deletion_ids,
+                    } => {
+                        if !deletion_ids.is_empty() {
+                            (self.attachments.entry(peer_id).or_default())
+                                .insert_deletions(&deletion_ids);
+                        }
                         record_progress(&mut self.answers, peer_id, nonce, progress, context)
                     }
                     Label::Redeposit(section) => section.confirm(peer_id, evictions),
@@ -374,6 +409,11 @@ impl Transfers {
         Ok(())
     }
 
+    /// Counts the leading messages of the answer for `peer_id` that no release may remove.
+    fn count_attachment_messages(&self, peer_id: DeviceId) -> usize {
+        (self.attachments.get(&peer_id)).map_or(0, |attachments| attachments.message_count)
+    }
+
     fn count_queued_bytes(&self) -> usize {
         self.uploads.values().map(Upload::count_queued_bytes).sum()
     }
@@ -399,13 +439,22 @@ impl Transfers {
             if !previous.ranges.is_empty() {
                 let (nonce, mut progress) = (answer.request.nonce, previous.clone());
                 // An earlier report may precede the drain that this request follows.
+                let has_attachment_range = previous.has_attachment_range();
                 let is_filled = is_under_pressure
+                    && !has_attachment_range
                     && (context.session.has_new_pressure() || upload.has_confirmed_cells());
                 // One more message could use all the remaining room. The first is always sent.
                 let should_stop = is_filled && progress.last_sent.is_some();
+                let attachments = self.attachments.get(&peer_id);
+                let is_attached = |id| {
+                    attachments.is_some_and(|known| known.contains_deletion(id))
+                        || upload.iterate_labels().any(|label| {
+                            matches!(label, Label::Answer { deletion_ids, .. } if deletion_ids.contains(&id))
+                        })
+                };
                 let records = match should_stop {
                     true => Vec::new(),
-                    false => progress.take_records(inputs.history, context)?,
+                    false => progress.take_records(inputs.history, is_attached, context)?,
                 };
                 let is_deferred = !should_stop && records.is_empty() && !progress.ranges.is_empty();
                 self.has_deferred |= is_deferred;
@@ -415,9 +464,23 @@ impl Transfers {
                 }
                 if !records.is_empty() {
                     let message = pack_records(&records, (peer_id, nonce), inputs, context)?;
-                    let answer = self.answers.get_mut(&peer_id);
-                    answer.expect("it was found").record_message(&message.keys);
-                    return Ok(Some((message, Label::Answer { nonce, progress })));
+                    let answer = self.answers.get_mut(&peer_id).expect("it was found");
+                    answer.record_message(&message.keys);
+                    if has_attachment_range {
+                        self.attachments.entry(peer_id).or_default().message_count =
+                            answer.messages.len();
+                    }
+                    let deletions = (records.iter())
+                        .filter(|record| record.header.get_kind() == RecordKind::Deletion);
+                    let deletion_ids = deletions.map(|record| record.id).collect();
+                    return Ok(Some((
+                        message,
+                        Label::Answer {
+                            nonce,
+                            progress,
+                            deletion_ids,
+                        },
+                    )));
                 }
                 if queued.is_none() {
                     record_progress(&mut self.answers, peer_id, nonce, progress, context);

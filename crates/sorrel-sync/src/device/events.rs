@@ -143,7 +143,7 @@ impl Reported {
             });
         Self {
             streams: streams.collect(),
-            inbox_count: components.history.get_inbox().count_appended(),
+            inbox_count: components.count_readable_entries(),
             epoch: components.roster.get_epoch(),
             finished_change_count: components.changes.count_finished(),
             has_upgrade_conflict: components.import.has_conflict(),
@@ -186,7 +186,7 @@ impl Reported {
             self.has_upgrade_conflict = true;
             events.push(Event::UpgradeConflict);
         }
-        let inbox_count = components.history.get_inbox().count_appended();
+        let inbox_count = components.count_readable_entries();
         if std::mem::replace(&mut self.inbox_count, inbox_count) < inbox_count {
             events.push(Event::InboxAdvanced);
         }

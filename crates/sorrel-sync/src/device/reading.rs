@@ -43,7 +43,8 @@ pub struct Status {
     /// Why the device does not know which blobs exist, if it does not.
     pub wait_cause: Option<WaitCause>,
     /// Stored blobs of any sender that no other member has received, or that a member lacks and no
-    /// other is known to keep for it. Wiping this device could lose them.
+    /// other is known to keep for it. Wiping this device could lose them. Each blob whose deletion waits
+    /// to be signed counts too.
     pub exclusive_count: u64,
     /// Entries in the inbox.
     pub inbox_count: u64,
@@ -88,7 +89,7 @@ pub struct MemberStatus {
 
 impl<S: Storage> Device<S> {
     /// Returns up to `limit` entries after `after`, fewer once they total 4 MiB. An empty result
-    /// means that there are no more.
+    /// means that there are no more. A new device has none until the deletions of its adder have arrived.
     pub fn read_inbox(
         &mut self,
         after: Option<Cursor>,
@@ -96,6 +97,9 @@ impl<S: Storage> Device<S> {
     ) -> Result<Vec<InboxEntry>, DeviceError> {
         self.transact(|components, context| {
             let after = validate_cursor(after, components, &mut context.database)?;
+            if components.count_readable_entries() == 0 {
+                return Ok(Vec::new());
+            }
             let database = &mut context.database;
             let mut entries = (components.history.get_inbox()).read(database, after, limit)?;
             mark_late_duplicates(&mut entries, database)?;
@@ -208,7 +212,8 @@ impl<S: Storage> Device<S> {
                 deferred_count: history.count_deferred(),
                 silent_members,
                 wait_cause: components.find_wait_cause(),
-                exclusive_count: holders.count_exclusive(history),
+                exclusive_count: holders.count_exclusive(history)
+                    + components.deletions.count_due(),
                 inbox_count: history.get_inbox().count_stored(),
                 pruned_cursor: Some(history.get_inbox().get_pruned_cursor())
                     .filter(|&cursor| cursor != Cursor::default()),

@@ -85,6 +85,7 @@ pub(crate) fn decode_status(
         repair_answer: status.repair_answer,
         share_request: status.share_request,
         shares: status.shares,
+        deletion_digests: None,
     })
 }
 
@@ -127,6 +128,7 @@ fn decode_inventory(mut inventory: EncodedInventory) -> Inventory {
         former_public_identities: inventory.former_public_identities,
         wake_ticket: inventory.wake_ticket,
         preceding_ids: None,
+        is_pushing: None,
     }
 }
 

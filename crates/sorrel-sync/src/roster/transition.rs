@@ -10,6 +10,7 @@ use sorrel_wire::{WriteKey, codec};
 
 use super::{Entry, Epoch, Roster, Slot};
 use crate::base::database::{Database, Singleton};
+use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
 use crate::transport::request::Requests;
 use crate::transport::session::Address;
@@ -25,6 +26,10 @@ pub(crate) struct Transition {
 }
 
 impl Transition {
+    pub fn get_author(&self) -> DeviceId {
+        self.entry.body.author
+    }
+
     /// Returns the claim of each attempt's slot, and the value that the last one must have.
     pub fn build_claims(&self) -> (Requests, SlotValue) {
         let (mut requests, value) = (Requests::default(), self.slot.seal(&self.entry));

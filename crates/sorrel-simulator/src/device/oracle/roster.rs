@@ -169,6 +169,9 @@ impl Oracle {
         if !is_own_id && !self.may_change_roster(device) {
             return Err(Violation::UnpermittedChange { device });
         }
+        if let RosterRequest::Add { .. } = kind {
+            self.record_addition(device, target_id);
+        }
         self.log.requests.push(Request {
             change_id,
             kind,

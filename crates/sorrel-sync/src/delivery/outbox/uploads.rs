@@ -357,12 +357,14 @@ impl Outbox {
                     Some(loaded) => entry.insert(loaded),
                     // The recipient gets its deletion instead.
                     None if self.uploads[&peer_id].upload.is_empty() => {
+                        self.record_skipped_copy(peer_id, id);
                         (self.stored).confirm_copies(peer_id, id.seq - 1, id, inputs.history);
                         // The next commit advances `sent`.
                         (context.timers).start(Timer::CustodyPlan, Duration::from_millis(1));
                         continue;
                     }
                     None => {
+                        self.record_skipped_copy(peer_id, id);
                         after_seq.get_or_insert(id.seq - 1);
                         continue;
                     }

@@ -25,17 +25,21 @@ pub(crate) struct UnreadAnswer {
 
 impl Transfers {
     /// Forgets the requests of `previous_epoch`, and keeps the keys of their answers. A peer repeats its
-    /// request after its drains.
-    pub fn enter_epoch(&mut self, previous_epoch: u64) {
+    /// request after its drains. A push continues if its recipient satisfies `is_peer`.
+    pub fn enter_epoch(&mut self, previous_epoch: u64, is_peer: impl Fn(DeviceId) -> bool) {
         self.partial_messages.clear();
-        for (owner_id, answer) in std::mem::take(&mut *self.answers) {
+        self.attachments.clear();
+        for (owner_id, mut answer) in std::mem::take(&mut *self.answers) {
             if !answer.messages.is_empty() {
                 self.retired_answers.push(UnreadAnswer {
                     owner_id,
                     epoch: previous_epoch,
                     ranges: answer.list_served_ranges(),
-                    messages: answer.messages.into(),
+                    messages: std::mem::take(&mut answer.messages).into(),
                 });
+            }
+            if answer.is_unfinished_push() && is_peer(owner_id) {
+                self.answers.insert(owner_id, answer);
             }
         }
     }
@@ -68,7 +72,9 @@ impl Transfers {
     ) -> Option<Vec<RecordRange>> {
         let answer = self.answers.get(&peer_id)?;
         let is_filling = is_under_pressure || answer.progress.has_filled_mailbox;
-        (is_filling && !answer.messages.is_empty()).then(|| answer.list_served_ranges())
+        let is_releasable = !answer.progress.has_attachment_range()
+            && answer.messages.len() > self.count_attachment_messages(peer_id);
+        (is_filling && is_releasable).then(|| answer.list_served_ranges())
     }
 
     /// Returns whether the answer for `peer_id` has met pressure or the quota, and has a complete message.
@@ -98,13 +104,15 @@ impl Transfers {
         })
     }
 
-    /// Ends the answer for `peer_id`, and takes all but its first `kept_count` messages for their release.
+    /// Ends the answer for `peer_id`, and takes all but its first `kept_count` messages and its attachments for
+    /// their release.
     pub fn truncate_answer(
         &mut self,
         peer_id: DeviceId,
         kept_count: usize,
         timers: &mut Timers,
     ) -> Vec<MessageKeys> {
+        let kept_count = kept_count.max(self.count_attachment_messages(peer_id));
         let Some(answer) = self.answers.get_mut(&peer_id) else {
             return Vec::new();
         };

@@ -105,8 +105,10 @@ impl Components {
         !self.quarantine.get_senders().is_empty() && !self.is_epoch_proven()
     }
 
+    /// A new device also needs the public identities of the authors, which its adder sends.
     fn is_epoch_proven(&self) -> bool {
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
+            && !self.awaits_adder_status()
     }
 
     /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained.
@@ -205,7 +207,10 @@ impl Components {
             ids.extend(is_valid(self, &deletion).then_some(deletion.record.id));
         }
         ids.sort();
-        (ids.chunks(MAX_BATCH_COUNT)).try_for_each(|ids| self.store_deletions(sender, ids, context))
+        for ids in ids.chunks(MAX_BATCH_COUNT) {
+            self.store_deletions(sender, ids, context)?;
+        }
+        self.compare_adder_deletions(context)
     }
 
     fn store_deletions(

@@ -74,7 +74,16 @@ impl Components {
     }
 
     /// Makes the statuses due that the holder rule depends on. All mailboxes are drained.
-    pub(super) fn exchange_holdings(&mut self, group: &Group, context: &mut Context) {
+    pub(super) fn exchange_holdings(
+        &mut self,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        // No later blob would complete the batch of the replaced ones.
+        if context.handover.is_running() {
+            self.deletions.make_due();
+            self.sign_deletions(context)?;
+        }
         let (history, exchange) = (&self.history, &mut self.exchange);
         self.holdings
             .announce_losses((group, history), exchange, &mut context.timers);
@@ -94,6 +103,7 @@ impl Components {
                 exchange.request_full_status(peer_id, &mut context.timers);
             }
         }
+        Ok(())
     }
 
     /// Counts an applied status of `peer_id` as a step of the handover, if that member has advanced.
@@ -116,7 +126,7 @@ impl Components {
     ) -> StorageResult<u64> {
         let holders = self.build_holders();
         match self.changes.get_removal_target() {
-            None => Ok(holders.count_exclusive(&self.history)),
+            None => Ok(holders.count_exclusive(&self.history) + self.deletions.count_due()),
             Some(target_id) if group.peers.contains_key(&target_id) => {
                 holders.count_exclusive_of(target_id, &self.history, database)
             }
@@ -159,6 +169,7 @@ impl Components {
         self.get_group()
             .is_some_and(|group| self.handover.are_uploaded(group, &self.exchange))
             && self.changes.count_pending() == 0
+            && self.deletions.count_due() == 0
             && (self.build_holders()).count_unsafe(&self.history, successor_id, has_answered) == 0
     }
 }

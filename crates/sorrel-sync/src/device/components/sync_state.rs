@@ -61,7 +61,9 @@ impl Components {
         }
         let verdict = self.completeness.judge_inbox(InboxFacts {
             has_discarded_fragments: self.reassembly.head_requests.has_any_gap(),
-            has_missing_blobs: has_gaps || self.history.count_owed_deferred() > 0,
+            has_missing_blobs: has_gaps
+                || self.adder_wait.is_some()
+                || self.history.count_owed_deferred() > 0,
             has_confirmed_token: self.reader.checkpoint.has_confirmed_token(group.epoch),
             has_unread_import_slots: self.import.has_unread_slots(),
         });
@@ -84,7 +86,7 @@ impl Components {
             return Ok(Vec::from_iter(self.find_blocking_original()));
         };
         let completeness = &self.completeness;
-        let mut silent_ids = match self.has_blocked_deletions() {
+        let mut silent_ids = match self.has_blocked_deletions() || self.adder_wait.is_some() {
             true => Vec::new(),
             false => (self.repair).list_silent_members(group, &mut self.history, database)?,
         };
@@ -94,6 +96,7 @@ impl Components {
                 || completeness.awaits_confirmation(id)
                 || self.reassembly.head_requests.has_gap(id)
         }));
+        silent_ids.extend(self.find_awaited_adder());
         let is_awaited = |&id: &DeviceId| !self.repair.is_abandoned(id);
         silent_ids.retain(is_awaited);
         if silent_ids.is_empty() {
@@ -110,9 +113,9 @@ impl Components {
     /// Returns why this member, or copy of one, does not know which blobs exist.
     pub fn find_wait_cause(&self) -> Option<WaitCause> {
         match self.group {
-            Some(_) => {
-                (self.completeness).find_wait_cause(self.reassembly.head_requests.has_any_gap())
-            }
+            Some(_) => (self.completeness)
+                .find_wait_cause(self.reassembly.head_requests.has_any_gap())
+                .or(self.adder_wait.as_ref().map(|_| WaitCause::History)),
             None => self.find_blocking_original().map(|_| WaitCause::FullGroup),
         }
     }

@@ -33,6 +33,7 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
             request: peer.request,
             is_answered: peer.is_answered,
             lacked: peer.lacked,
+            unconfirmed_answer: None,
         };
         (peer_id, converted)
     });

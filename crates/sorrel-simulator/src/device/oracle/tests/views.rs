@@ -100,8 +100,8 @@ fn rejects_a_deleted_blob_that_a_member_shows_or_stores() {
         read_as_new_blob(oracle, MESSAGE);
     });
     assert_violated_kind("late disclosure", |oracle| {
-        oracle.blobs[OLD_VERSION.0].is_explicitly_deleted = true;
-        oracle.installations[READER.0].app.link_time = Some(oracle.now);
+        oracle.additions.clear();
+        oracle.record_addition(AUTHOR, oracle.get_device_id(READER));
         read_as_new_blob(oracle, OLD_VERSION);
     });
 }
@@ -166,10 +166,7 @@ fn rejects_an_empty_and_a_repeated_loss_report() {
 }
 
 #[test]
-fn rejects_sent_and_safe_to_wipe_without_a_deletion() {
-    assert_violated_kind("uncovered sent", |oracle| {
-        oracle.check_deletion_copy(AUTHOR, MESSAGE, oracle.get_device_id(READER));
-    });
+fn rejects_safe_to_wipe_without_a_deletion() {
     assert_violated_kind("dropped deletion", |oracle| {
         oracle.record_explicit_deletion(AUTHOR, &[MESSAGE]);
         oracle.check_signed_deletions(AUTHOR);

@@ -1,0 +1,189 @@
+//! Deletions that travel outside their streams: to a new device, in a repair answer, or instead of a copy.
+
+use rand::seq::SliceRandom;
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, LinkProperties, MINUTE, Presence, SECOND, Simulation,
+};
+use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
+use sorrel_workload::derive_rng;
+
+use crate::{evict_copies, send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge};
+
+/// Returns a phone that has deleted the first of two blobs of a dormant laptop. That lacks the deletion and its copy.
+fn delete_beside_outdated_author(seed: u64) -> (Simulation, [DeviceHandle; 2], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(seed);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 2);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    evict_copies(&mut simulation, laptop);
+    simulation.set_presence(tablet, Presence::Asleep);
+    (simulation, [phone, laptop], blobs)
+}
+
+#[test]
+fn new_device_gets_history_without_the_deleted_blob_while_its_adder_sleeps() {
+    let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(1);
+    let new_device = simulation.add_dormant_device(phone);
+    simulation.set_presence(phone, Presence::Asleep);
+
+    simulation.set_presences(&[laptop, new_device], Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
+    wake_and_converge(&mut simulation);
+}
+
+#[test]
+fn new_device_reads_nothing_before_the_deletions_of_a_slow_adder() {
+    let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(2);
+    let link = LinkProperties {
+        latency: 2 * SECOND,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(phone, link);
+    let (new_device, link_code) = simulation.link_device();
+    (simulation.request_addition(phone, &link_code, true)).unwrap();
+    simulation.run_until(|simulation| simulation.list_roster(new_device).contains(&phone));
+    simulation.set_presence(phone, Presence::Asleep);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    let state = simulation.get_sync_state(new_device);
+    let adder_id = simulation.get_device_id(phone);
+    assert!(
+        matches!(&state, SyncState::Waiting { silent_members, .. } if silent_members == &[adder_id]),
+        "{state:?}"
+    );
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
+}
+
+#[test]
+fn backup_gets_a_deletion_that_its_peer_has_never_had_in_a_stream() {
+    let mut simulation = Simulation::from_seed(3);
+    let [phone, tablet] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 2);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(tablet);
+    simulation.delete_blobs(phone, &blobs[1..]);
+    send_until_sent(&mut simulation, phone, 1);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(phone), 2);
+    simulation.destroy(tablet);
+    let new_phone = simulation.add_device(phone);
+    wait_until_synced(&mut simulation, new_phone);
+    simulation.destroy(phone);
+    simulation.force_removal(new_phone, phone);
+
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until_converged_with_removals();
+
+    let mut entries = simulation.read_stored_inbox(copy).into_iter();
+    assert!(entries.any(|entry| matches!(entry.content, InboxContent::Deletion { seq: 3, .. })));
+}
+
+/// A list has about 55 bytes per blob.
+#[test]
+fn interleaved_replacements_cost_a_new_and_a_waking_device_200_bytes_per_blob() {
+    const EDIT_COUNT: usize = 6000;
+    let mut simulation = Simulation::from_seed(4);
+    let [phone, tablet, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let mut edits = simulation.send_blobs(phone, EDIT_COUNT, 8);
+    wait_until_sent(&mut simulation, edits[EDIT_COUNT - 1]);
+    simulation.run_for(MINUTE);
+    edits.shuffle(&mut derive_rng(4, "edits", 0));
+    for edits in edits.chunks(256) {
+        (simulation.try_replace_blobs(tablet, b"snapshot", edits, true)).unwrap();
+        simulation.delete_blobs(tablet, &[]);
+        simulation.run_for(SECOND);
+    }
+    evict_copies(&mut simulation, laptop);
+    let initial_bytes = simulation.get_device_traffic(laptop).downloaded_bytes;
+
+    let new_device = simulation.add_device(phone);
+    wake_and_converge(&mut simulation);
+
+    let downloaded_bytes = [(new_device, 0), (laptop, initial_bytes)]
+        .map(|(device, bytes)| simulation.get_device_traffic(device).downloaded_bytes - bytes);
+    println!("downloaded_bytes={downloaded_bytes:?}");
+    assert!(
+        downloaded_bytes
+            .iter()
+            .all(|&bytes| bytes <= 200 * EDIT_COUNT as u64)
+    );
+}
+
+#[test]
+fn dormant_member_gets_the_entry_of_a_sent_blob_whose_deleter_is_gone() {
+    let mut simulation = Simulation::from_seed(5);
+    let [phone, tablet, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.drop_updates(phone, laptop);
+    simulation.drop_updates(tablet, laptop);
+    let blob = simulation.send_blob(phone, b"message");
+    simulation.run_until(|simulation| simulation.list_inbox(tablet) == [blob]);
+    simulation.delete_blobs(tablet, &[blob]);
+    simulation.run_for(SECOND);
+    simulation.destroy(tablet);
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+
+    simulation.cancel_update_faults();
+    simulation.restart(phone);
+    wait_until_sent(&mut simulation, blob);
+    simulation.run_for(SECOND);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    let mut entries = simulation.read_stored_inbox(laptop).into_iter();
+    assert!(entries.any(|entry| matches!(entry.content, InboxContent::Erased { .. })));
+}
+
+#[test]
+fn device_with_an_unsigned_deletion_neither_leaves_nor_hands_over() {
+    let mut simulation = Simulation::from_seed(6);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let secret = send_until_sent(&mut simulation, phone, 1);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    // The deletion waits behind a blob that is not `sent`, and that the tablet keeps for the laptop.
+    simulation.drop_updates(phone, laptop);
+    simulation.send_blob(phone, b"message");
+    simulation.delete_blobs(phone, &secret);
+    simulation.run_for(MINUTE);
+
+    let change_id = simulation.request_departure(phone, false).unwrap();
+    let result = simulation.wait_for_change(phone, change_id);
+    simulation.start_handover(phone, Some(simulation.get_device_id(tablet)));
+    simulation.run_for(MINUTE);
+
+    assert_eq!(result, Err(Rejection::ExclusiveBlobs { blob_count: 1 }));
+    assert!(!simulation.is_destroyed(phone));
+    simulation.stop_faults();
+    simulation.run_until(|simulation| simulation.is_destroyed(phone));
+    assert!(
+        !simulation
+            .read_stored_inbox(tablet)
+            .iter()
+            .any(|entry| matches!(entry.content, InboxContent::Blob { seq: 1, .. }))
+    );
+}
+
+#[test]
+fn handover_signs_the_deletion_of_the_blobs_that_wait_as_replaced() {
+    let mut simulation = Simulation::from_seed(7);
+    let [phone, tablet] = simulation.create_group();
+    let edits = send_until_sent(&mut simulation, phone, 2);
+    let snapshot = (simulation.try_replace_blobs(phone, b"snapshot", &edits, true)).unwrap();
+
+    simulation.start_handover(phone, None);
+    simulation.run_until(|simulation| simulation.is_destroyed(phone));
+
+    let new_device = simulation.add_device(tablet);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_read_blobs(new_device), [snapshot]);
+}
