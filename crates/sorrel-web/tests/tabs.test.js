@@ -102,6 +102,18 @@ describe("Tabs", { concurrency: 4 }, () => {
     assert.equal(await sendWithRetries(follower), 1);
   });
 
+  test("the error of a repeated call says that it may have been committed", TEST_OPTIONS, async (context) => {
+    const { browser, leader, follower } = await openTabs(context);
+    const tools = await browser.newCDPSession(follower.page);
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: 1 });
+    await leader.page.workers()[0]?.evaluate("BroadcastChannel.prototype.postMessage = () => {}");
+    await follower.run((app) => {
+      app.pending = app.client.send(new Uint8Array(4 << 20), { key: "photo" }).catch(({ message }) => message);
+    });
+    await leader.page.close();
+    assert.match(await follower.run(({ pending }) => pending), /full.*may have been committed/);
+  });
+
   test("time limits apply while the leader does not answer", TEST_OPTIONS, async (context) => {
     const { leader, follower } = await openTabs(context);
     await leader.page.workers()[0]?.evaluate("BroadcastChannel.prototype.postMessage = () => {}");

@@ -2,6 +2,7 @@
 
 import { restoreError, SorrelError } from "./error.js";
 import type { ClientMessage, Request, WorkerMessage } from "./messages.js";
+import type { ErrorDetails } from "./types.js";
 
 /** Most memory that the arguments of unfinished calls take in the caller's thread. */
 const MAX_PENDING_BYTES = 1 << 30;
@@ -25,7 +26,8 @@ interface PendingRequest {
   request: Request;
   isUnrepeatable: boolean;
   requestBytes: number;
-  isPosted: boolean;
+  /** The number of workers that it was posted to. */
+  postCount: number;
   isCancelled: boolean;
   /** In the time of `performance.now`. */
   deadlineMs?: number;
@@ -56,7 +58,7 @@ export class PendingRequests {
     const { isUnrepeatable = false, dataBytes = 0, timeLimitMs } = options;
     const [id, requestBytes] = [this.#nextId++, dataBytes + REQUEST_OVERHEAD_BYTES];
     const result = new Promise((resolve, reject) => {
-      const state = { isPosted: false, isCancelled: false, resolve, reject };
+      const state = { postCount: 0, isCancelled: false, resolve, reject };
       const pending: PendingRequest = { request, isUnrepeatable, requestBytes, ...state };
       // The module rejects any other value.
       if (Number.isFinite(timeLimitMs) && Number(timeLimitMs) >= 0) this.#limitTime(id, pending, Number(timeLimitMs));
@@ -80,8 +82,8 @@ export class PendingRequests {
 
   detachWorker(): void {
     this.#postMessage = undefined;
-    for (const [id, { isPosted, isUnrepeatable }] of this.#requests) {
-      if (isPosted && isUnrepeatable) {
+    for (const [id, { postCount, isUnrepeatable }] of this.#requests) {
+      if (postCount > 0 && isUnrepeatable) {
         const message = "the leading tab has closed, and this call may have been committed";
         this.#takeRequest(id)?.reject(new SorrelError("interrupted", message));
       }
@@ -89,8 +91,10 @@ export class PendingRequests {
   }
 
   handleResult({ id, value, error }: Extract<WorkerMessage, { type: "result" }>): void {
-    if (error) this.#takeRequest(id)?.reject(restoreError(error));
-    else this.#takeRequest(id)?.resolve(value);
+    const pending = this.#takeRequest(id);
+    if (!error) pending?.resolve(value);
+    // An earlier leader may have committed it, and ended before its answer.
+    else pending?.reject(pending.postCount > 1 ? addUncertainty(error) : restoreError(error));
   }
 
   /** Cancels the calls that wait for the relay. The worker has stopped them once it answers a later request. */
@@ -106,9 +110,8 @@ export class PendingRequests {
   }
 
   failRequests(error: SorrelError): void {
-    for (const [id, { isPosted }] of this.#requests) {
-      const message = `${error.message}; this call may have been committed`;
-      this.#takeRequest(id)?.reject(isPosted ? new SorrelError(error.kind, message, error.isRetryable) : error);
+    for (const [id, { postCount }] of this.#requests) {
+      this.#takeRequest(id)?.reject(postCount > 0 ? addUncertainty(error) : error);
     }
   }
 
@@ -136,7 +139,7 @@ export class PendingRequests {
     }
     try {
       this.#postMessage({ ...request, id });
-      pending.isPosted = true;
+      pending.postCount++;
     } catch (error) {
       this.#takeRequest(id)?.reject(new SorrelError("invalidArgument", `an argument is not plain data: ${error}`));
     }
@@ -149,6 +152,10 @@ export class PendingRequests {
     clearTimeout(pending?.timer);
     return pending;
   }
+}
+
+function addUncertainty({ kind, message, isRetryable }: ErrorDetails): SorrelError {
+  return new SorrelError(kind, `${message}; this call may have been committed`, isRetryable);
 }
 
 function isCancellable(request: Request): boolean {
