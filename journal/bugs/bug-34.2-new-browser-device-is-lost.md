@@ -1,0 +1,32 @@
+# 34.2 A power loss or a pending erasure destroys a browser's device
+
+**Found by** models that tested the clients and followed up their leads.
+
+## Power loss
+
+**Symptom.** Within about 30 s of `create` or `link`, a power loss left `storageLost`, although sends had returned.
+
+**Cause**, inferred: the flushed files are gone, and the record in IndexedDB is not. Chromium does not sync the index that names an origin's files.
+
+| Option | Result |
+|---|---|
+| Return from `create` after the kernel's writeback | Rejected on paper: every link would take 40 s. |
+| Force the index's compaction with huge file names | Rejected on paper. It depends on Chromium's internals, and misses the index of the origins. |
+| Keep only the first commit in IndexedDB | Rejected on paper. The identity would survive, and queued blobs would vanish without an error. |
+| Mirror every commit in IndexedDB for 60 s (chosen) | A result waits for a strict transaction with the changed chunks of 64 KiB. An opening that finds a file missing restores all three. |
+
+**Cost.** In that minute a device needs twice the space, and 300 consecutive sends took 4.3 and 5.4 s instead of 1.3 and 2.4 s, on a busy machine. If the mirror does not fit the quota, results wait for the end of the minute.
+
+**Residual.** The 60 s cover Linux's defaults, and a page cannot observe the writeback. The relay can learn of one commit before the mirror has it; after a power loss just then, the device continues like a restored backup.
+
+**Test.** `test_browser_power_loss.py`. `reports lost storage` now ages its device first, since a young one recovers from the loss of its files.
+
+## Erasure
+
+**Symptom.** A tab opened the device while another's `Client.erase` waited, and then ended with `deviceNotFound` and lost its queued blobs.
+
+**Cause.** The erasure waited only for the leader lock, and followers work without that.
+
+**Fix.** Every client shares a lock that the erasure takes exclusively, so a later `open` waits for it.
+
+**Test.** `a tab that opens during a pending erasure waits for it`.
