@@ -6,7 +6,7 @@ Each entry describes the code of its time. The [manual](../README.md#documentati
 |---|---|
 | [decisions/](decisions) | Design decision: the problem, each option with its numbers, what failed, and the wrong guesses |
 | [measurements/](measurements) | Series of runs, with its method. [Performance](../docs/performance.md) has the current figures. |
-| [bugs/](bugs) | Bug, named `bug-ID-SYMPTOM.md`: its symptom, cause, fix and test. The [known issues](../docs/known-issues.md) list the open ones. |
+| [bugs/](bugs) | Bug, named `bug-ID-SYMPTOM.md`: its symptom, cause, fix and test. The [known issues](../README.md#known-issues) list the open ones. |
 
 ## Where to start
 
