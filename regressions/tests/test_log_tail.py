@@ -1,4 +1,4 @@
-"""Two blocks of a node's last log frame are damaged, after that frame has confirmed a blob."""
+"""Blocks at the end of a node's log are damaged, after they have confirmed a blob."""
 
 import os
 import shutil
@@ -63,10 +63,16 @@ def pause_node_after_confirmation(cluster, session):
     require(False, "node-0 was not paused in time")
 
 
+def damage_blocks(blocks):
+    for path, offset in blocks:
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), os.urandom(BLOCK_BYTES), offset)
+
+
 @pytest.mark.parametrize(
     "start", ["crash", "power_loss", "not_restored", "disks_are_never_restored", "one_replica"]
 )
-def test_damaged_last_frame_hides_no_sent_blob(root, has_trigger, start):
+def test_damaged_last_frame_hides_no_sent_blob(root, has_trigger, timeout_s, start):
     """Every `start` but `crash` follows a power loss. The control damages one block."""
     cluster = Cluster(root, "a" if start == "one_replica" else "abc", ["--shards", 4])
     cluster.set_option(["node-0"], "runtime_directory", str(root / "runtime"))
@@ -82,16 +88,47 @@ def test_damaged_last_frame_hides_no_sent_blob(root, has_trigger, start):
 
     if start != "crash":
         shutil.rmtree(root / "runtime")
-    for path, offset in blocks[1 : 3 if has_trigger else 2]:
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), os.urandom(BLOCK_BYTES), offset)
+    damage_blocks(blocks[1 : 3 if has_trigger else 2])
     cluster.start_processes("node-0", *cluster.nodes[2:])
     time.sleep(5)
-    if start == "not_restored":
-        cluster.run_command("recover", "--not-restored", 0, check=False)
-    wait_until(lambda: cluster.get_metric("node-0", "voting_shards"), 15)
 
+    def has_served_or_found_damage():
+        if start == "not_restored":
+            cluster.run_command("recover", "--not-restored", 0, check=False)
+        return (
+            cluster.processes["node-0"].poll() is not None
+            or cluster.get_metric("node-0", "voting_shards")
+            or cluster.get_metric("node-0", "storage_faults_total")
+        )
+
+    # After a plain power loss it waits for node-1, its partner.
+    assert start == "power_loss" or wait_until(has_served_or_found_damage, timeout_s)
+    wait_until(lambda: cluster.get_metric("node-0", "voting_shards"), 15)
     is_synced, inbox = laptop.receive_inbox(15)
-    fault_count = cluster.get_metric("node-0", "storage_faults_total")
-    print(f"is_synced={is_synced} blocks={len(blocks)} storage_faults_total={fault_count}")
     assert not is_synced or select_events(inbox, "lost") or len(decode_blobs(inbox)) == len(blobs)
+
+
+@pytest.mark.parametrize("zones", ["a", "abc"])
+def test_node_repairs_one_damaged_block_of_its_log(root, has_trigger, timeout_s, zones):
+    """A note writes a data block, a parity block and an empty frame, which the trigger damages."""
+    cluster = Cluster(root, zones, ["--shards", 4]).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    session = Session(phone)
+    session.require_event("synced")
+    time.sleep(2)
+    logs = read_logs(cluster)
+    for _ in range(3):
+        send_and_wait(session, b"note")
+        time.sleep(0.02)
+    cluster.stop_processes("node-0")
+    session.kill_process()
+    blocks = list_written_blocks(logs, read_logs(cluster))
+    require(len(blocks) > 3, f"block_count={len(blocks)}")
+    damage_blocks([blocks[2 if has_trigger else 0]])
+
+    cluster.start_processes("node-0")
+
+    process = cluster.processes["node-0"]
+    wait_until(lambda: process.poll() is not None or cluster.is_healthy("node-0"), timeout_s)
+    assert process.poll() is None
+    assert cluster.get_metric("node-0", "rejoins_total") == 0

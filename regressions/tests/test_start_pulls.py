@@ -80,4 +80,5 @@ def test_restored_node_pulls_from_a_partner_that_has_lost_its_log(root, has_trig
         if device_count is not None:
             break
 
-    assert not device_count
+    require(device_count is not None, f"node-0 has rejoined in all {MAX_TRIAL_COUNT} trials")
+    assert device_count == 0
