@@ -27,10 +27,14 @@ All were compared on paper. Only the last was built.
 ## What no rule can keep
 
 After relay data loss, a device sees the same whether a dormant member has only slept, or has removed the deleter first. So deletions wait for the end of the recovery. A recovering device signs none, so that its later blobs still arrive.
-If a user ends that wait by a forced removal or an abandonment of the remover, or the remover has returned to a backup, the removal is lost and the device deletes as a member. The oracle exempts exactly those cases.
+If a user ends that wait by a forced removal or an abandonment of the remover, or the remover has returned to a backup, the removal is lost and the device deletes as a member. The oracle exempts a wipe after such a remover's request, and only on a device whose log lacks the removal.
+
+A remover without the heads, or one that joined after the deletion's epoch, got no copy of a `sent` deletion, so its status proves nothing. Discarding such a deletion would undo it in every restore beside a dormant member.
+It is applied, and an unmodified author checks a token before the upload ([49.1](../bugs/bug-49.1-headless-remover.md)). A full fix needs the relay to say which cells a majority had before the seal.
 
 ## Wrong guesses
 
+- **Every remover has a copy of each `sent` deletion.** A restored backup has not ([49.1](../bugs/bug-49.1-headless-remover.md), [49.2](../bugs/bug-49.2-sent-deletion-discarded.md)).
 - **A quarantined deletion is an ordinary gap.** In a recovery, its device then fetched it again every few minutes, and named its author as silent instead of the original that a restored device awaited (3 of 800 seeds).
   While the epoch is unproven, a device with such a deletion now repeats no request, and names only the members that the recovery awaits.
 - **Each drain begins before the quarantine's step of a commit.** A roster change starts one after it, so a second process's deletion counted as in flight, and the device was `synced` without it (1 of 400 `deletion` seeds).

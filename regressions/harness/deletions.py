@@ -29,3 +29,9 @@ def prune_devices(devices: Sequence[Device]) -> None:
     for device in devices:
         device.prune_inbox()
     sync_devices(devices)
+
+
+def select_gateway(device: Device, gateway_index: int) -> None:
+    parts = device.cluster.url.split("/")
+    parts[2] = parts[2].split(",")[gateway_index]
+    device.run_command("set-relay", "--relay", "/".join(parts))

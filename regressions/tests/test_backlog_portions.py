@@ -7,6 +7,7 @@ from datetime import timedelta
 
 import pytest
 from harness.cluster import Cluster
+from harness.deletions import send_blob
 from harness.devices import Device, Session, create_group, parse_events
 from harness.faults import SlowLink
 from harness.isolation import fill_volume, mount_volume
@@ -65,6 +66,13 @@ def limit_free_space(root, device, free_bytes):
     fill_volume(root / "volume", free_bytes)
 
 
+def receive_and_prune(device):
+    """Returns the number of blobs."""
+    blobs = [event for event in parse_events(device.run_recv(15)) if event["event"] == "blob"]
+    device.run_command("prune", *(["--through", blobs[-1]["cursor"]] if blobs else []))
+    return len(blobs)
+
+
 @pytest.mark.parametrize(
     ("blob_count", "blob_bytes"), [(12_000, 600), (30_000, 600), (12_500, 5000), (6, 10 * MIB)]
 )
@@ -75,12 +83,20 @@ def test_backlog_above_40_mib_of_free_space(root, blob_count, blob_bytes):
     phone.send_blobs([os.urandom(blob_bytes) for _ in range(blob_count)])
     limit_free_space(root, laptop, 40 * MIB)
 
-    def run_round():
-        blobs = [event for event in parse_events(laptop.run_recv(15)) if event["event"] == "blob"]
-        laptop.run_command("prune", *(["--through", blobs[-1]["cursor"]] if blobs else []))
-        return len(blobs)
+    assert receive_in_rounds(lambda: receive_and_prune(laptop), blob_count) == blob_count
 
-    assert receive_in_rounds(run_round, blob_count) == blob_count
+
+def test_portions_pass_the_deletion_of_a_former_member(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    draft_id = send_blob(phone, b"draft")
+    if has_trigger:
+        phone.run_command("delete", draft_id)
+    phone.send_blobs([os.urandom(20_000) for _ in range(1200)])
+    phone.run_command("leave", "--force")
+    limit_free_space(root, laptop, 24 * MIB)
+    blob_count = 1200 + (not has_trigger)
+
+    assert receive_in_rounds(lambda: receive_and_prune(laptop), blob_count) >= blob_count
 
 
 def test_connections_that_are_shorter_than_a_pass_drain_a_backlog_that_fits(root, timeout_s):

@@ -3,7 +3,7 @@
 import time
 
 from harness.cluster import Cluster
-from harness.deletions import request_deletion, send_blob
+from harness.deletions import request_deletion, select_gateway, send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
 from harness.processes import require
 
@@ -25,12 +25,6 @@ def assert_notes_remain(phone, laptop):
     kinds = {name: [event["event"] for event in inbox] for name, inbox in inboxes.items()}
     assert set(NOTES) <= set(decode_blobs(inboxes["laptop"])), kinds
     assert "deletion" not in kinds["phone"], kinds
-
-
-def select_gateway(device, gateway_index):
-    parts = device.cluster.url.split("/")
-    parts[2] = parts[2].split(",")[gateway_index]
-    device.run_command("set-relay", "--relay", "/".join(parts))
 
 
 def test_removed_device_deletes_nothing_after_relay_data_loss(root, has_trigger):

@@ -30,6 +30,7 @@ fn erases_nothing_after_the_relay_has_lost_the_removal() {
     simulation.wipe_relay();
 
     simulation.set_presence(stolen, Presence::Offline);
+    simulation.skip_deletion_check(stolen);
     simulation.delete_blobs(stolen, &blobs);
     simulation.set_presences(&[stolen, laptop], Presence::Online);
     simulation.run_sessions(DAY, 2);
@@ -56,6 +57,7 @@ fn erases_nothing_through_a_replica_without_the_seal() {
         });
         simulation.force_removal(phone, stolen);
 
+        simulation.skip_deletion_check(stolen);
         simulation.delete_blobs(stolen, &blobs);
         simulation.run_for(10 * MINUTE);
         arrival_count += simulation.count_stored_cells(laptop).data_cells;
@@ -110,6 +112,30 @@ fn deletion_during_a_recovery_delays_no_later_blob() {
     wait_until_sent(&mut simulation, later);
     simulation.run_until_converged();
     assert_eq!(count_stored_blobs(&mut simulation, tablet), 1);
+}
+
+#[test]
+fn deletion_from_before_a_relay_loss_delays_no_later_blob() {
+    for is_draft_delivered in [false, true] {
+        let (mut simulation, [phone, tablet, laptop], _) = create_family(5);
+        simulation.set_presence(laptop, Presence::Asleep);
+        if !is_draft_delivered {
+            simulation.set_presence(tablet, Presence::Asleep);
+        }
+        let draft = send_until_sent(&mut simulation, phone, 1);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(tablet, Presence::Asleep);
+        simulation.delete_blobs(phone, &draft);
+        let later = send_until_sent(&mut simulation, phone, 1);
+        simulation.wipe_relay();
+
+        simulation.set_presence(tablet, Presence::Online);
+        simulation.run_for(10 * MINUTE);
+
+        assert_eq!(simulation.list_inbox(tablet).last(), later.last());
+        wake_and_converge(&mut simulation);
+        assert_eq!(count_stored_blobs(&mut simulation, tablet), 4);
+    }
 }
 
 #[test]

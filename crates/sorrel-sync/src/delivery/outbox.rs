@@ -3,6 +3,7 @@
 //! The outbox is the own stream itself, and those of earlier identities. For each recipient, one
 //! sequence number says how far its copies are confirmed, and a refusal for one holds up no other.
 
+mod deletion_check;
 mod leases;
 mod recipients;
 mod skipped_copies;
@@ -17,6 +18,7 @@ use self::leases::UploadLeases;
 pub(crate) use self::skipped_copies::SkippedCopies;
 use self::uploads::PeerUpload;
 
+use self::deletion_check::DeletionCheck;
 pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
 use crate::base::database::{Cached, Database, Direction, Singleton};
 use crate::base::identity::DeviceId;
@@ -57,6 +59,7 @@ pub(crate) struct Outbox {
 
     /// In a group of one: the token that makes these heads `sent`.
     sole_ticket: Option<(Ticket, Vec<u64>)>,
+    deletion_check: DeletionCheck,
     /// The first record that this process has signed. Another may have uploaded the earlier ones.
     first_own_id: Option<BlobId>,
     /// The last record that this process has signed.

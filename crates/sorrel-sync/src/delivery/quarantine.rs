@@ -24,6 +24,7 @@ pub(crate) struct Quarantine {
     check: Option<SealCheck>,
     /// The deletions of members from before the end of the drain have left. Later ones count as in flight.
     pub is_backlog_checked: bool,
+    gap_state: Option<(u64, u64)>,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -34,9 +35,10 @@ pub(crate) struct StoredQuarantine {
     /// Has the senders with an entry.
     #[n(1)]
     senders: BTreeMap<DeviceId, SenderState>,
-    /// The last epoch for which a member, or this device, has named all its records.
-    #[n(2)]
-    announced_epoch: u64,
+    /// By the epoch in which a member has joined: the last epoch for which such a member has named all its records.
+    /// This device counts as a member of epoch 0.
+    #[n(3)]
+    announced_epochs: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, Default, Encode, Decode)]
@@ -55,10 +57,12 @@ pub(crate) struct SenderState {
 pub(crate) struct QuarantinedDeletion {
     /// Counts the arrivals.
     pub index: u64,
+    /// Its first copy is from the mailbox of this epoch, or of an earlier one.
+    pub epoch: u64,
     pub record: StoredRecord,
     predecessor: Option<RecordId>,
     attachment: Option<Attachment>,
-    payload: Bytes,
+    pub payload: Bytes,
 }
 
 /// A token for the own mailbox. The relay confirms it only if that has no seal.
@@ -82,14 +86,25 @@ impl Quarantine {
         &self.stored.senders
     }
 
-    pub fn get_announced_epoch(&self) -> u64 {
-        self.stored.announced_epoch
+    /// Returns the last epoch that a member has announced which has joined in `max_first_epoch` or earlier.
+    pub fn get_announced_epoch(&self, max_first_epoch: u64) -> u64 {
+        let announcements = self.stored.announced_epochs.range(..=max_first_epoch);
+        announcements.map(|(_, &epoch)| epoch).max().unwrap_or(0)
     }
 
-    pub fn record_announcement(&mut self, epoch: u64) {
-        if epoch > self.stored.announced_epoch {
-            self.stored.announced_epoch = epoch;
+    /// Notes that a member which has joined in `first_epoch` has named all its records in `epoch`.
+    pub fn record_announcement(&mut self, first_epoch: u64, epoch: u64) {
+        if epoch > self.get_announced_epoch(first_epoch) {
+            let epochs = &mut self.stored.announced_epochs;
+            epochs.retain(|&first, &mut last| first < first_epoch || last > epoch);
+            epochs.insert(first_epoch, epoch);
         }
+    }
+
+    /// Returns whether a deletion has arrived, or `missing_count` has changed, since the last call.
+    pub fn update_gap_state(&mut self, missing_count: u64) -> bool {
+        let state = (self.stored.next_index, missing_count);
+        self.gap_state.replace(state) != Some(state)
     }
 
     /// Stores a deletion that `sender` has written to the mailbox of `epoch`, or to an earlier one.
@@ -107,7 +122,7 @@ impl Quarantine {
             Some(Attachment::Pruned) => 1,
             None => 2,
         };
-        if known.is_some_and(|known| rank(known.attachment) >= rank(record.attachment)) {
+        if (known.as_ref()).is_some_and(|known| rank(known.attachment) >= rank(record.attachment)) {
             return Ok(());
         }
         let stored = &mut *self.stored;
@@ -115,6 +130,7 @@ impl Quarantine {
         state.epoch = state.epoch.max(epoch);
         let deletion = QuarantinedDeletion {
             index: stored.next_index,
+            epoch: known.map_or(epoch, |known| known.epoch.min(epoch)),
             predecessor: record.arrived_predecessor,
             attachment: record.attachment,
             record,

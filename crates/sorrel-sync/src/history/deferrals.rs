@@ -37,7 +37,8 @@ struct DeferredGap {
 pub(crate) enum DeferralReason {
     /// It precedes the first ID of this storage, so it was never sent to it.
     History,
-    /// It precedes this copy's ID, but may have been sent to its original. The device stays `waiting`.
+    /// It precedes this copy's ID, but may have been sent to its original, or its deletion is in quarantine. The
+    /// device stays `waiting`.
     Owed,
     /// The app has abandoned every member that may have it.
     Abandoned,

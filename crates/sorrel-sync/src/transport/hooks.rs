@@ -38,6 +38,7 @@ pub(crate) struct Hooks {
     pub traces: Option<Vec<CellTrace>>,
     /// The deletions that this process has signed, while it has `traces`.
     pub deletion_ids: Vec<RecordId>,
+    pub skips_deletion_check: bool,
 }
 
 impl Hooks {

@@ -2,7 +2,7 @@
 //!
 //! A device may defer only history from before its ID joined that another device has pruned or skipped, and
 //! blobs whose holders its app has abandoned. It may be `synced` without the former only if they were never
-//! sent to its original either.
+//! sent to its original either. It may also defer a deletion in quarantine and what that lists, and is then not `synced`.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -126,8 +126,23 @@ impl Oracle {
 
     fn may_defer(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         self.is_abandoned_blob(device, blob)
+            || self.may_be_quarantined(blob)
             || !self.is_recipient(self.get_device_id(device), blob)
                 && self.is_discarded_elsewhere(device, blob)
+    }
+
+    /// Returns whether `blob` is a deletion or is listed by one, whose check may wait for a recovery or a drain.
+    fn may_be_quarantined(&self, blob: BlobId) -> bool {
+        let record = &self.blobs[blob.0];
+        let mut deletions =
+            (record.deletions.iter().copied()).chain(record.listed_blobs.is_some().then_some(blob));
+        deletions.any(|deletion| {
+            self.has_had_wipe
+                || self
+                    .log
+                    .get_removal(self.blobs[deletion.0].sender_id)
+                    .is_some()
+        })
     }
 
     /// Returns whether another installation than `device` has pruned or skipped `blob`, or a blob that follows it.

@@ -1,5 +1,7 @@
 //! A deletion that a device signs after its removal has returned erases nothing on any other directory.
 
+use sorrel_sync::DeviceId;
+
 use super::{BlobId, DeviceHandle, Oracle, Violation};
 
 impl Oracle {
@@ -14,27 +16,37 @@ impl Oracle {
 
     /// Requires that `deletion`, which has taken effect on `device`, is its own or precedes its signer's removal.
     pub(super) fn check_deleter(
-        &self,
+        &mut self,
         device: DeviceHandle,
         deletion: BlobId,
     ) -> Result<(), Violation> {
-        let is_valid = !self.deletions_after_removal.contains(&deletion)
+        if !self.deletions_after_removal.contains(&deletion)
             || self.get_app(device).outbox.contains_key(&deletion)
-            || self.may_have_lost_removal(deletion);
-        (is_valid.then_some(())).ok_or(Violation::RemovedDeleter { device, deletion })
+        {
+            return Ok(());
+        }
+        if !self.has_lost_removal(device, self.blobs[deletion.0].sender_id) {
+            return Err(Violation::RemovedDeleter { device, deletion });
+        }
+        // This device is a witness of it for all others.
+        self.deletions_after_removal.remove(&deletion);
+        Ok(())
     }
 
-    /// Returns whether the relay has lost the removal of the signer of `deletion`, and the group may have continued
-    /// without it: the remover has returned to a backup, or a user has ended the wait for it.
-    fn may_have_lost_removal(&self, deletion: BlobId) -> bool {
-        let signer_id = self.blobs[deletion.0].sender_id;
+    /// Returns whether the relay has lost the removal of `signer_id`, and `device` has continued without it: the signer
+    /// has left, the remover has returned to a backup, or a user has ended the wait for the remover.
+    fn has_lost_removal(&self, device: DeviceHandle, signer_id: DeviceId) -> bool {
         let is_overruled = |remover_id| {
             let mut apps = self.installations.iter().map(|other| &other.app);
             remover_id == signer_id
                 || self.has_copies(remover_id)
-                || self.log.has_removal_request(remover_id)
+                || self.has_forced_removal_request(remover_id)
                 || apps.any(|app| app.waived_ids.contains(&remover_id))
         };
-        self.has_had_wipe && (self.log.iterate_remover_ids(signer_id)).any(is_overruled)
+        let lacks_entry = self.log.is_forked || self.list_roster(device).contains(&signer_id);
+        let remover_ids = self
+            .last_wipe_time
+            .map(|time| self.list_remover_ids(signer_id, time));
+        lacks_entry && remover_ids.into_iter().flatten().any(is_overruled)
     }
 }

@@ -79,11 +79,6 @@ impl RosterLog {
         requests.next().is_some()
     }
 
-    /// Iterates over the devices that have requested the removal of `device_id`.
-    pub fn iterate_remover_ids(&self, device_id: DeviceId) -> impl Iterator<Item = DeviceId> {
-        (self.iterate_requests(device_id, false)).map(|request| request.author_id)
-    }
-
     /// Returns whether another member had requested the removal of `device_id` by `time`.
     pub fn is_removal_requested_by_peer(&self, device_id: DeviceId, time: Duration) -> bool {
         let mut requests = self.iterate_requests(device_id, false);
@@ -282,6 +277,21 @@ impl Oracle {
         }
     }
 
+    /// Lists the devices that have requested the removal of `device_id` by `time`, without a rejection.
+    pub(super) fn list_remover_ids(&self, device_id: DeviceId, time: Duration) -> Vec<DeviceId> {
+        let requests = self.log.iterate_requests(device_id, false);
+        let requests =
+            requests.filter(|request| request.time <= time && !self.is_rejected(request));
+        requests.map(|request| request.author_id).collect()
+    }
+
+    /// Returns whether an app has requested the forced removal of `device_id`, without a rejection.
+    pub(super) fn has_forced_removal_request(&self, device_id: DeviceId) -> bool {
+        (self.log.iterate_requests(device_id, false)).any(|request| {
+            !self.is_rejected(request) && request.kind == RosterRequest::Remove { is_forced: true }
+        })
+    }
+
     /// Returns whether every app that has `request` was told that it is rejected.
     fn is_rejected(&self, request: &Request) -> bool {
         let apps = self
@@ -404,9 +414,7 @@ impl Oracle {
     }
 
     fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) -> &mut Removal {
-        let is_forced = (self.log.iterate_requests(device_id, false)).any(|request| {
-            !self.is_rejected(request) && request.kind == RosterRequest::Remove { is_forced: true }
-        });
+        let is_forced = self.has_forced_removal_request(device_id);
         if !is_forced && self.log.get_removal(device_id).is_none() {
             let mut rosters = self.log.rosters.values();
             let roster = rosters.rfind(|roster| roster.contains_key(&device_id));

@@ -11,7 +11,7 @@ use sorrel_wire::mailbox::RefusalReason;
 
 use super::{Outbox, OwnStream, StoredOutbox};
 use crate::base::identity::{DeviceId, Identity, Secret};
-use crate::base::record::BlobId;
+use crate::base::record::{BlobId, RecordKind};
 use crate::base::shares::Dealer;
 use crate::base::storage::StorageResult;
 use crate::base::timers::Timer;
@@ -68,6 +68,7 @@ impl Outbox {
     pub fn discard_uploads(&mut self) {
         self.uploads.clear();
         self.sole_ticket = None;
+        self.deletion_check.cancel_ticket();
     }
 
     /// Forgets the cells that the upload to `peer_id` has had confirmed.
@@ -90,7 +91,11 @@ impl Outbox {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.sole_ticket.is_some() || self.uploads.values().any(|peer| peer.upload.is_busy())
+        self.awaits_token() || self.uploads.values().any(|peer| peer.upload.is_busy())
+    }
+
+    fn awaits_token(&self) -> bool {
+        self.sole_ticket.is_some() || self.deletion_check.is_running()
     }
 
     pub fn has_deferred(&self) -> bool {
@@ -104,7 +109,7 @@ impl Outbox {
         let seqs = uploads
             .filter(|(_, peer)| peer.upload.is_busy())
             .map(|(&peer_id, _)| stream.get_uploaded_seq(peer_id, history));
-        let sole_seq = self.sole_ticket.as_ref().map(|_| stream.sent_seq);
+        let sole_seq = self.awaits_token().then_some(stream.sent_seq);
         seqs.chain(sole_seq)
             .fold(stream.get_head_seq(history), u64::min)
     }
@@ -175,6 +180,7 @@ impl Outbox {
         let mut peer_ids = Vec::from_iter(inputs.group.iterate_peer_ids());
         let head_seq = self.get_current_stream().get_head_seq(inputs.history);
         self.has_deferred = false;
+        self.deletion_check.poll_ticket(reader);
         // The connection's window may be full before the last recipient's turn.
         if peer_ids.len() > 1 {
             let first_index = context.rng.random_range(0..peer_ids.len());
@@ -214,6 +220,7 @@ impl Outbox {
                 turns.push_back(peer_id);
             }
         }
+        (self.deletion_check).request_token(&self.stored.streams, inputs.history, reader);
         Ok(())
     }
 
@@ -372,6 +379,12 @@ impl Outbox {
             };
             if loaded.payload.is_none() {
                 self.has_deferred = true;
+                break;
+            }
+            let needs_check = loaded.record.header.get_kind() == RecordKind::Deletion;
+            #[cfg(feature = "simulation")]
+            let needs_check = needs_check && !context.hooks.skips_deletion_check;
+            if needs_check && !(self.deletion_check).admit_deletion(id, &self.stored.streams) {
                 break;
             }
             let after_seq = after_seq.take().unwrap_or(id.seq - 1);

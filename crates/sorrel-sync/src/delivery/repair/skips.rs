@@ -18,6 +18,7 @@ use crate::base::timers::Timer;
 use crate::base::timing::HISTORY_SKIP_DELAY;
 use crate::history::{DeferralReason, GapOutcome, History};
 use crate::roster::Roster;
+use crate::roster::group::Group;
 use crate::transport::context::Context;
 
 /// Most preceding records that a device stores. A modified member can invent any number of them.
@@ -76,8 +77,31 @@ impl Repair {
             }
             _ => group.epoch + 1,
         };
+        self.raise_skip_epoch(last.author, epoch);
+    }
+
+    /// Defers the gap that ends at `last`, without which this device is not `synced`.
+    pub fn defer_owed_gap(
+        &mut self,
+        last: RecordId,
+        group: &Group,
+        (history, roster): (&mut History, &Roster),
+        context: &mut Context,
+    ) -> StorageResult {
+        self.has_new_answer = true;
+        self.raise_skip_epoch(last.author, group.epoch + 1);
+        history.skip_gap(
+            last,
+            None,
+            GapOutcome::Deferred(DeferralReason::Owed),
+            roster,
+            context,
+        )
+    }
+
+    fn raise_skip_epoch(&mut self, author: DeviceId, epoch: u64) {
         let skip_epochs = self.stored.skip_epochs.get_or_insert_default();
-        let skip_epoch = skip_epochs.entry(last.author).or_default();
+        let skip_epoch = skip_epochs.entry(author).or_default();
         *skip_epoch = epoch.max(*skip_epoch);
     }
 

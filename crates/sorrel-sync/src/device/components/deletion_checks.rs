@@ -8,9 +8,13 @@
 //! | a member | Once the relay has confirmed a later token, or the log is read past the epoch of its mailbox. |
 //! | no member | After the drain, if its author is a member, if another device has forwarded it, if the removal was not committed at its arrival, or if it precedes a head that a witness has acknowledged. Otherwise it is discarded. |
 //!
+//! A member that has joined after the epoch of a deletion's mailbox got no copy of it. If only such members have
+//! announced the removal, a head counts that one of them has merely heard of.
+//!
 //! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
 //! acknowledges one is a *witness* of it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Components;
@@ -18,11 +22,21 @@ use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId, RecordKind};
 use crate::base::storage::StorageResult;
 use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
-use crate::history::ArrivedRecord;
+use crate::history::{ArrivedRecord, Claim, DeletionList};
+use crate::roster::group::Group;
 use crate::transport::context::Context;
 
 /// Most deletions that enter the history at a time, which bounds their memory.
 const MAX_BATCH_COUNT: usize = 16;
+
+/// A quarantined deletion that only former members have sent.
+#[derive(Default)]
+struct FormerEntry {
+    parent: Position,
+    senders: Vec<DeviceId>,
+    /// No recipient of its first copy has announced the removal.
+    accepts_heard_head: bool,
+}
 
 impl Components {
     /// Moves the new deletions of `records`, a message from `sender` in the mailbox of `epoch` or an earlier one,
@@ -79,10 +93,86 @@ impl Components {
         }
         if has_read_cells && self.completeness.has_heads() {
             self.resolve_former_senders(former_senders, context)?;
-            (self.quarantine).record_announcement(self.roster.get_epoch().unwrap_or(0));
+            (self.quarantine).record_announcement(0, self.roster.get_epoch().unwrap_or(0));
         }
         self.quarantine.is_backlog_checked |= has_read_cells && !self.has_unchecked_deletions();
         Ok(())
+    }
+
+    /// Defers each gap that later records wait for, and that has only deletions whose check cannot end yet, and the
+    /// records that those list. A recovery may wait for a dormant member, and a drain for the pruning of those records.
+    pub(super) fn defer_quarantined_gaps(
+        &mut self,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        let is_blocked =
+            |&id: &DeviceId| self.completeness.is_recovering() || !self.roster.is_member(id);
+        let senders = Vec::from_iter(
+            self.quarantine
+                .get_senders()
+                .keys()
+                .copied()
+                .filter(is_blocked),
+        );
+        if senders.is_empty()
+            || !(self.quarantine).update_gap_state(self.history.count_missing_records())
+        {
+            return Ok(());
+        }
+        let mut parents = BTreeMap::new();
+        for sender in senders {
+            let mut scan = Quarantine::scan_deletions(sender);
+            while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
+                parents.insert(deletion.record.id, deletion.record.header.parent);
+                parents.extend(DeletionList::decode(&deletion.payload).iterate_parents());
+            }
+        }
+        while let Some(last) = self.find_quarantined_gap(&parents, context)? {
+            (self.repair).defer_owed_gap(
+                last,
+                group,
+                (&mut self.history, &self.roster),
+                context,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns the last record of a gap for which records wait, and which `parents` and the stored deletions describe.
+    fn find_quarantined_gap(
+        &mut self,
+        parents: &BTreeMap<RecordId, Position>,
+        context: &mut Context,
+    ) -> StorageResult<Option<RecordId>> {
+        let (history, database) = (&mut self.history, &mut context.database);
+        for last in history.list_lowest_gaps(&self.roster, database)? {
+            // A restored device repeats a deleted blob only behind its deletion, which makes it a `Duplicate`.
+            if !parents.contains_key(&last)
+                || self.roster.is_copy(last.author)
+                || history.has_copy(last.author, &self.roster)
+                || history
+                    .list_waiting_authors(last.author, database)?
+                    .is_empty()
+            {
+                continue;
+            }
+            let mut id = last;
+            loop {
+                if id.position.seq == 0 || history.locate_record(id, database)?.is_some() {
+                    return Ok(Some(last));
+                }
+                let parent = match parents.get(&id) {
+                    Some(&parent) => Some(parent),
+                    None => history.find_unapplied_parent(id, database)?,
+                };
+                match parent {
+                    Some(parent) if parent.seq < id.position.seq => id.position = parent,
+                    _ => break,
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Requests the token for which deletions of members wait.
@@ -119,33 +209,43 @@ impl Components {
     ) -> StorageResult {
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
-            let end_epoch = (self.roster.get_listing(sender)).and_then(|listing| listing.end_epoch);
-            let precedes_commit = !state.follows_relay_loss
-                && end_epoch > Some(self.quarantine.get_announced_epoch());
+            let precedes_commit =
+                !state.follows_relay_loss && !self.is_removal_announced(sender, u64::MAX);
             let is_valid = |components: &Self, deletion: &QuarantinedDeletion| {
                 precedes_commit || components.is_witness(sender, deletion.record.id.author)
             };
             self.admit_deletions(sender, is_valid, context)?;
         }
-        let mut entries = BTreeMap::<_, (_, Vec<_>)>::new();
-        for &sender in senders.keys() {
+        let mut entries = BTreeMap::<_, FormerEntry>::new();
+        for (&sender, state) in &senders {
             let mut scan = Quarantine::scan_deletions(sender);
-            while let Some((_, QuarantinedDeletion { record, .. })) =
+            while let Some((_, QuarantinedDeletion { record, epoch, .. })) =
                 scan.read_next(&mut context.database)?
             {
-                let entry = entries.entry(record.id);
-                let (_, senders) = entry.or_insert((record.header.parent, Vec::new()));
-                senders.push(sender);
+                let entry = entries.entry(record.id).or_default();
+                entry.parent = record.header.parent;
+                entry.senders.push(sender);
+                entry.accepts_heard_head |=
+                    !state.follows_relay_loss && !self.is_removal_announced(sender, epoch);
             }
         }
         // The list of one deletion may complete the path to another.
-        while self.admit_acknowledged_deletions(&mut entries, context)? {}
-        for (id, (_, senders)) in entries {
-            for sender in senders {
+        while self.admit_named_deletions(&mut entries, true, context)?
+            || self.admit_named_deletions(&mut entries, false, context)?
+        {}
+        for (id, entry) in entries {
+            for sender in entry.senders {
                 (self.quarantine).take_deletion(sender, id, &mut context.database)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a member that has joined in `max_first_epoch` or earlier has named its records since the
+    /// removal of `device_id`.
+    fn is_removal_announced(&self, device_id: DeviceId, max_first_epoch: u64) -> bool {
+        let end_epoch = (self.roster.get_listing(device_id)).and_then(|listing| listing.end_epoch);
+        end_epoch <= Some(self.quarantine.get_announced_epoch(max_first_epoch))
     }
 
     /// Returns whether `device_id` has a deletion of `author` only if that is valid. A removed device can
@@ -158,19 +258,25 @@ impl Components {
                 && roster.get_holder_id(device_id) != roster.get_holder_id(author)
     }
 
-    /// Stores those of `entries` that precede a head which a witness has acknowledged, and removes them. Each
-    /// has its parent and its senders. Returns whether there was one.
-    fn admit_acknowledged_deletions(
+    /// Stores those of `entries` that precede a head which a witness has acknowledged, and removes them. Without
+    /// `needs_acknowledgment`, it does that for heard heads and the entries that accept them. Returns whether there was one.
+    fn admit_named_deletions(
         &mut self,
-        entries: &mut BTreeMap<RecordId, (Position, Vec<DeviceId>)>,
+        entries: &mut BTreeMap<RecordId, FormerEntry>,
+        needs_acknowledgment: bool,
         context: &mut Context,
     ) -> StorageResult<bool> {
         let authors = BTreeSet::from_iter(entries.keys().map(|id| id.author));
         let mut heads = BTreeSet::new();
         for stream in authors.iter().filter_map(|&id| self.history.get_stream(id)) {
-            for claim in stream.claims.iter().filter(|claim| claim.is_acknowledged) {
+            let is_counted = |claim: &&Claim| match needs_acknowledgment {
+                true => claim.is_acknowledged,
+                false => !self.identities.contains_id(claim.device_id),
+            };
+            for claim in stream.claims.iter().filter(is_counted) {
                 // An acknowledgment also covers what the witness has deferred or lost.
-                let holdings = self.peers.get_holdings(claim.device_id);
+                let holdings =
+                    (self.peers.get_holdings(claim.device_id)).filter(|_| needs_acknowledgment);
                 let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(stream.author));
                 if self.is_witness(claim.device_id, stream.author) {
                     heads.insert((lost_seq, stream.get_id(claim.position)));
@@ -180,14 +286,19 @@ impl Components {
         let (entry_count, mut visited_ids) = (entries.len(), BTreeSet::new());
         for (lost_seq, mut id) in heads {
             while id.position.seq > lost_seq && visited_ids.insert(id) {
-                let parent = match entries.remove(&id) {
-                    Some((parent, senders)) => {
-                        for sender in senders {
-                            self.store_deletions(sender, &[id], context)?;
+                let parent = match entries.entry(id) {
+                    Entry::Occupied(entry) => {
+                        let parent = entry.get().parent;
+                        if needs_acknowledgment || entry.get().accepts_heard_head {
+                            for sender in entry.remove().senders {
+                                self.store_deletions(sender, &[id], context)?;
+                            }
                         }
                         Some(parent)
                     }
-                    None => (self.history).find_unapplied_parent(id, &mut context.database)?,
+                    Entry::Vacant(_) => {
+                        (self.history).find_unapplied_parent(id, &mut context.database)?
+                    }
                 };
                 id.position = parent.unwrap_or_default();
             }

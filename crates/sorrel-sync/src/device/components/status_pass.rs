@@ -21,10 +21,7 @@ impl Components {
             if self.outbox.is_busy() && context.status_pass.may_await_uploads(now) {
                 return Ok(());
             }
-            // The author has released the copies of its deleted blobs, and the portion may follow them.
-            if !context.status_pass.drops_records() {
-                self.history.fill_erased_gaps(&self.roster, context)?;
-            }
+            self.pass_deleted_gaps(&group, context)?;
             // In a pair, a recipient needs nobody's word to prune.
             if group.peers.len() > 1 {
                 self.begin_writes(&group, context)?;
@@ -32,6 +29,8 @@ impl Components {
                 context.status_pass.await_answers(&mut context.timers);
                 return Ok(());
             }
+        } else if let Some(group) = self.group.clone() {
+            self.pass_deleted_gaps(&group, context)?;
         }
         self.reader.finish_status_pass(context);
         let stored = (&self.history, &self.reassembly);
@@ -39,6 +38,15 @@ impl Components {
             context.status_pass.handle_sync_request();
         }
         Ok(())
+    }
+
+    /// Lets a portion follow deleted blobs, whose copies their author has released, and deletions that need a drain.
+    fn pass_deleted_gaps(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if context.status_pass.drops_records() {
+            return Ok(());
+        }
+        self.history.fill_erased_gaps(&self.roster, context)?;
+        self.defer_quarantined_gaps(group, context)
     }
 
     /// Acknowledges the unpruned records, which a device that is never drained would not. An answer names a

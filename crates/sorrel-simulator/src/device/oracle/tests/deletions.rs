@@ -69,7 +69,7 @@ fn rejects_a_deletion_that_was_signed_after_the_removal_of_its_signer() {
 
     simulation.delete_blobs(recipient, &[BlobId(0)]);
 
-    let oracle = &simulation.oracle;
+    let oracle = &mut simulation.oracle;
     let deletion = oracle.blobs[0].deletions[0];
     oracle.check_deleter(recipient, deletion).unwrap();
     assert_violation!(oracle.check_deleter(author, deletion), RemovedDeleter);
