@@ -183,6 +183,17 @@ impl Model {
         margins.into_keys().collect()
     }
 
+    /// Returns whether a node that had run was removed from `zone`, and another zone is now larger.
+    fn lacks_successor(&self, zone: usize) -> bool {
+        let count_nodes = |zone| {
+            let nodes = self.map.list_nodes().filter(|(_, node)| node.pod.is_some());
+            nodes.filter(|(id, _)| self.get_zone(*id) == zone).count()
+        };
+        (self.map.list_removed_ids())
+            .any(|id| self.get_zone(id) == zone && self.find_pod(id).is_some())
+            && (0..self.zone_count).any(|other| count_nodes(other) > count_nodes(zone))
+    }
+
     fn check_move(&self, shard: ShardId, from: NodeId, to: NodeId) {
         assert!(self.is_running(to));
         let spare_count = self.count_spare_zones_after(shard, from, from);
@@ -193,7 +204,7 @@ impl Model {
                     && (!node.is_active() || self.dead_ids.contains(&id))
             });
             assert!(
-                has_zone_lost_node,
+                has_zone_lost_node || self.lacks_successor(self.get_zone(from)),
                 "{shard:?} loses a zone from {from:?} to {to:?}"
             );
             // Two replicas that must leave can need the same free node or zone.
