@@ -7,7 +7,7 @@
 | A refused message left the box, and the error was out of view. The list never scrolled. | The box is cleared after the commit. Only the list scrolls, and it follows its end. |
 | Unsent messages looked sent, and linking again erased them without a warning. | They have a mark, and the button asks first. |
 | A deleted message stayed. | `deletion` entries are applied. |
-| The order changed at a reload. | The page stores when it first showed each message. |
+| The order changed at a reload. | The page stores the order in which it first showed them. |
 | Long and pasted texts were cut, and a text could pose as the user's. | A message is shown whole, in a box of its own. The input has several lines. |
 | A second tab failed at the first link, and blocked the next one. | `deviceExists` leads to `open`, and the other tabs reload for an erasure. |
 | The status had internal names, and `waiting` no remedy. | It has sentences, and the command that brings the history. |

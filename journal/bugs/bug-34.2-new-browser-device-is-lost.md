@@ -17,7 +17,7 @@
 
 **Cost.** In that minute a device needs twice the space, and 300 consecutive sends took 4.3 and 5.4 s instead of 1.3 and 2.4 s, on a busy machine. If the mirror does not fit the quota, results wait for the end of the minute.
 
-**Residual.** The 60 s cover Linux's defaults, and a page cannot observe the writeback. The relay can learn of one commit before the mirror has it; after a power loss just then, the device continues like a restored backup.
+**Residual.** The 60 s cover Linux's defaults, and a page cannot observe the writeback. The first version of the mirror caused [53.5](bug-53.5-mirror-keeps-deleted-blobs.md) and [53.8](bug-53.8-power-loss-changes-a-new-browser-id.md).
 
 **Test.** `test_browser_power_loss.py`. `reports lost storage` now ages its device first, since a young one recovers from the loss of its files.
 

@@ -11,7 +11,7 @@ Time limits ran in the leader. The module was fetched at the takeover, and every
 
 - A page also ends its worker at `freeze`. A waiting worker renews its lock request every 2 s, which makes Chromium evict a cached holder.
 - The caller's tab applies each time limit one second after the leader should have.
-- Every worker fetches the module before it joins. If the storage fails a takeover, or a returning page cannot load its worker, calls fail with a retryable error, and the start is repeated each second.
+- Every tab fetches the module before it joins, and since [53.3](bug-53.3-returning-page-needs-the-site.md) a spare worker. If the storage fails a takeover, calls fail with a retryable error, and the start is repeated each second.
 - The credit source of any tab serves the device, and the end of that tab fails its open request.
 
 **Cost.** Each tab holds the module's bytes. On a relay with credits, a client without a source now has a `creditError`.

@@ -18,9 +18,12 @@ export function showMessage({ id, sender, seq, data }, senderName, className = "
   const [item, name, text] = [document.createElement("li"), document.createElement("bdi"), document.createElement("p")];
   [name.textContent, text.textContent] = [senderName, new TextDecoder().decode(data)];
   Object.assign(item, { id, className }).append(name, text);
-  // Sorrel has no order across senders, so the page stores when it has first shown each message.
+  // Sorrel has no order across senders, so the page stores the order in which it has first shown the messages.
   const key = `${sender}/${String(seq).padStart(16, "0")}`;
-  localStorage[key] ??= Date.now();
+  if (!localStorage[key]) {
+    localStorage.shownCount = Number(localStorage.shownCount ?? 0) + 1;
+    localStorage[key] = localStorage.shownCount.padStart(16, "0");
+  }
   item.dataset.order = `${localStorage[key]}/${key}`;
 
   const list = getElement("messages");

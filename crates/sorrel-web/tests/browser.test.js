@@ -17,8 +17,8 @@ import {
   readTexts,
   sendTexts,
 } from "./support/group.js";
-import { TEST_OPTIONS, waitUntil } from "./support/relay.js";
-import { defineScenarios } from "./support/scenarios.js";
+import { createDirectory, TEST_OPTIONS, waitUntil } from "./support/relay.js";
+import { defineScenarios, hasText } from "./support/scenarios.js";
 
 /**
  * Ages a closed device beyond the time in which IndexedDB has a copy of its files.
@@ -171,6 +171,31 @@ describe("Chromium", { concurrency: 4 }, () => {
       await stream.close();
     });
     assert.equal(await openDevice(tab), "storageCorrupt");
+  });
+
+  test("leaves nothing readable of a new device's mirror", TEST_OPTIONS, async (context) => {
+    const directory = createDirectory();
+    const { openTab } = await startBrowser(context, directory);
+    const firstTab = await openTab();
+    const tab = await createDevice(context, async () => firstTab);
+    const secret = await tab.run(async ({ client }) => {
+      await client.close();
+      const request = indexedDB.open("sorrel/notes");
+      await new Promise((resolve) => request.addEventListener("success", resolve));
+      const read = request.result.transaction("device").objectStore("device").get("mirror-secret");
+      await new Promise((resolve) => read.addEventListener("success", resolve));
+      request.result.close();
+      // On a slow machine, the mirror has ended already.
+      return read.result && new Uint8Array(await read.result.arrayBuffer());
+    });
+    // The page's reference keeps the secret's file.
+    await firstTab.page.close();
+    const indexedDbDirectory = join(directory, "profile/Default/IndexedDB");
+    assert.ok(!hasText(indexedDbDirectory, "SQLite format 3"));
+    assert.ok(!secret || hasText(indexedDbDirectory, Buffer.from(secret)));
+
+    await endMirror(await openTab());
+    await waitUntil(context, () => !secret || !hasText(indexedDbDirectory, Buffer.from(secret)));
   });
 
   test("connects to a listener with a web certificate, past a dead address", TEST_OPTIONS, async (context) => {

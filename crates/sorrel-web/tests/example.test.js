@@ -85,6 +85,8 @@ describe("The example", { concurrency: 4 }, () => {
       ["Terminal", "✓".repeat(4000)],
     ];
     for (const [index, [name, text = ""]] of expected.entries()) {
+      // The order must not depend on the clock.
+      await otherPage.clock.setSystemTime(Date.now() - 60_000 * index);
       await (name === "You" ? submitText(page, text) : terminal.sendBlobs([text]));
       await Promise.all([readMessages(page, index + 1), readMessages(otherPage, index + 1)]);
     }

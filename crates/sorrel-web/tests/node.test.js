@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 
 import { startNodeApp } from "./support/apps.js";
-import { createGroup, joinGroup, openDevice, sendTexts } from "./support/group.js";
+import { createDevice, createGroup, joinGroup, openDevice, sendTexts } from "./support/group.js";
 import { createDirectory, TEST_OPTIONS, waitUntil } from "./support/relay.js";
 import { defineScenarios } from "./support/scenarios.js";
 
@@ -31,6 +31,17 @@ describe("Node", { concurrency: 4 }, () => {
     await assert.rejects(joinGroup(app, phone, manifest.web_url), /is empty/);
     rmSync(join(app.location, "device.db"));
     await joinGroup(app, phone, manifest.web_url);
+  });
+
+  test("takes a result that has arrived while its thread was busy", TEST_OPTIONS, async (context) => {
+    const app = await createDevice(context, startNodeApp);
+    const message = await app.run(async ({ client }) => {
+      await new Promise(setImmediate);
+      const result = client.flush({ timeLimitMs: 10 }).catch(({ message }) => message);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 30_000);
+      return result;
+    });
+    assert.match(message, /^timeout after time_limit=/);
   });
 
   test("continues a restored backup as a new device", TEST_OPTIONS, async (context) => {

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 
 import { ORIGIN, startBrowser, startSite } from "./support/apps.js";
-import { createGroup, joinGroup, openDevice, sendTexts } from "./support/group.js";
+import { createGroup, joinGroup, openDevice, readTexts, sendTexts } from "./support/group.js";
 import { createDirectory, NativeDevice, runCommand, startTestRelay, TEST_OPTIONS, waitUntil } from "./support/relay.js";
 
 /** @typedef {Awaited<ReturnType<Awaited<ReturnType<typeof startBrowser>>["openTab"]>>} Tab */
@@ -36,6 +36,31 @@ function sendWithRetries(tab) {
   });
 }
 
+/**
+ * Chromium freezes only a hidden page, and Playwright keeps each visible.
+ * @param {Tab} tab
+ * @param {string[]} types
+ */
+function dispatchEvents(tab, ...types) {
+  return tab.run((_, types) => types.map((type) => document.dispatchEvent(new Event(type))), types);
+}
+
+/** @param {Tab} tab */
+function startErasure(tab) {
+  return tab.run(async (app) => {
+    await app.client.close();
+    app.pending = app.Client.erase("notes");
+    await navigator.locks.query();
+  });
+}
+
+/** @param {Tab} tab */
+function countLockWaiters(tab) {
+  return tab.run(
+    async () => (await navigator.locks.query()).pending?.filter(({ name }) => name?.endsWith("/notes")).length ?? 0,
+  );
+}
+
 describe("Tabs", { concurrency: 4 }, () => {
   test("a cached tab that was next in line stalls no takeover", TEST_OPTIONS, async (context) => {
     const { openTab, leader, follower } = await openTabs(context);
@@ -48,11 +73,11 @@ describe("Tabs", { concurrency: 4 }, () => {
 
   test("a frozen leader stalls no tab, and works when it resumes", TEST_OPTIONS, async (context) => {
     const { leader, follower } = await openTabs(context);
-    // Chromium freezes only a hidden page, and Playwright keeps each visible.
-    await leader.run(() => document.dispatchEvent(new Event("freeze")));
-    await waitUntil(context, () => leader.page.workers().length === 0);
+    const workerEnd = leader.page.workers()[0]?.waitForEvent("close");
+    await dispatchEvents(leader, "freeze");
+    await workerEnd;
     assert.deepEqual(await sendTexts(follower, ["first"]), [{ seq: 1, isRepeat: false }]);
-    await leader.run(() => document.dispatchEvent(new Event("resume")));
+    await dispatchEvents(leader, "resume");
     assert.deepEqual(await sendTexts(leader, ["second"]), [{ seq: 2, isRepeat: false }]);
   });
 
@@ -77,17 +102,46 @@ describe("Tabs", { concurrency: 4 }, () => {
     assert.deepEqual(await sendTexts(follower, ["note"]), [{ seq: 1, isRepeat: false }]);
   });
 
-  test("a page that resumes while the site is unreachable continues later", TEST_OPTIONS, async (context) => {
+  test("a page that resumes while the site is unreachable works, each time", TEST_OPTIONS, async (context) => {
     const site = await startSite();
     const { follower } = await openTabs(context, site.origin);
     site.server.close().closeAllConnections();
-    const error = await follower.run(({ client }) => {
-      for (const type of ["freeze", "resume"]) document.dispatchEvent(new Event(type));
-      return client.send("lost").catch(({ isRetryable, message }) => ({ isRetryable, message }));
-    });
-    assert.deepEqual(error, { isRetryable: true, message: "the worker has failed: it cannot be loaded" });
-    site.server.listen(Number(new URL(site.origin).port), "127.0.0.1");
-    assert.equal(await sendWithRetries(follower), 1);
+    for (const seq of [1, 2, 3]) {
+      await dispatchEvents(follower, "freeze", "resume");
+      assert.deepEqual(await sendTexts(follower, [`note ${seq}`]), [{ seq, isRepeat: false }]);
+    }
+  });
+
+  test("a page that resumes after an erasure does not use the next device", TEST_OPTIONS, async (context) => {
+    const { leader, follower, phone, manifest } = await openTabs(context);
+    await dispatchEvents(follower, "freeze");
+    await leader.run(({ Client, client }) => client.close().then(() => Client.erase("notes")));
+    await joinGroup(leader, phone, manifest.web_url);
+    await dispatchEvents(follower, "resume");
+    assert.equal(await follower.run(({ client }) => client.send("note").catch(({ kind }) => kind)), "deviceNotFound");
+  });
+
+  test("a cached page with a pending erasure blocks no tab", TEST_OPTIONS, async (context) => {
+    const { openTab, leader, follower, webId } = await openTabs(context);
+    const editor = await openTab();
+    await startErasure(follower);
+    const opening = openDevice(editor);
+    await waitUntil(context, async () => (await countLockWaiters(leader)) >= 2);
+    await follower.page.goto(`${ORIGIN}/test.html?next`);
+    assert.equal(await opening, webId);
+  });
+
+  test("followInbox outlasts a takeover that the storage fails", TEST_OPTIONS, async (context) => {
+    const { leader, follower, phone } = await openTabs(context);
+    const [worker] = follower.page.workers();
+    await worker?.evaluate('navigator.storage.getDirectory = () => Promise.reject(new Error("injected")); 0');
+    const reading = readTexts(follower, 1);
+    await leader.page.close();
+    await waitUntil(context, () => follower.run(({ client }) => client.getProgress().storageError));
+    const error = await follower.run(({ client }) => client.getStatus().catch(({ isRetryable }) => isRetryable));
+    await worker?.evaluate("delete navigator.storage.getDirectory");
+    await phone.sendBlobs(["note"]);
+    assert.deepEqual([error, await reading], [true, ["note"]]);
   });
 
   test("a tab takes over above the quota, and sends once that is raised", TEST_OPTIONS, async (context) => {
@@ -134,11 +188,17 @@ describe("Tabs", { concurrency: 4 }, () => {
       process.kill(gatewayId, "SIGSTOP");
       try {
         await follower.run(async (app, phoneId) => {
-          app.pending = app.client.removeDevice(phoneId, { isForced: true }).catch(({ kind }) => kind);
+          app.pending = app.client
+            .removeDevice(phoneId, { isForced: true })
+            .catch(({ kind, message }) => `${kind}: ${message}`);
           await app.client.getStatus();
         }, phoneId);
         if (ending === "tab") await follower.page.close();
-        else assert.equal(await follower.run(({ client, pending }) => client.close().then(() => pending)), "closed");
+        else
+          assert.match(
+            await follower.run(({ client, pending }) => client.close().then(() => pending)),
+            /^closed: .*may have been committed/,
+          );
         // A call that still ran would keep the device connecting.
         await waitUntil(context, () => leader.run(({ client }) => client.getProgress().connection.type === "offline"));
       } finally {
@@ -175,18 +235,10 @@ describe("Tabs", { concurrency: 4 }, () => {
   test("a tab that opens during a pending erasure waits for it", TEST_OPTIONS, async (context) => {
     const { openTab, leader, follower } = await openTabs(context);
     const editor = await openTab();
-    await follower.run(async (app) => {
-      await app.client.close();
-      app.pending = app.Client.erase("notes");
-      await navigator.locks.query();
-    });
+    await startErasure(follower);
     let result = "";
     const opening = openDevice(editor).then((value) => (result = value));
-    const countWaiters = () =>
-      follower.run(
-        async () => (await navigator.locks.query()).pending?.filter(({ name }) => name?.endsWith("/notes")).length ?? 0,
-      );
-    await waitUntil(context, async () => result || (await countWaiters()) >= 2);
+    await waitUntil(context, async () => result || (await countLockWaiters(follower)) >= 2);
     await leader.page.close();
     assert.equal(await opening, "deviceNotFound");
     await follower.run(({ pending }) => pending);

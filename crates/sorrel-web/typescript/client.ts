@@ -23,6 +23,7 @@ import type {
 } from "./types.js";
 
 const DEFAULT_PAGE_ENTRIES = 1000;
+const READ_RETRY_DELAY_MS = 1000;
 
 /**
  * One open device. A result is returned only after it is durable. Every call works offline except those
@@ -129,7 +130,10 @@ export class DeviceClient {
     return this.#call("readInbox", { after, limit });
   }
 
-  /** Yields every entry after `after`, and waits for later ones. It ends when the client is closed. */
+  /**
+   * Yields every entry after `after`, and waits for later ones. It repeats a read that can succeed later, and
+   * ends when the client is closed.
+   */
   async *followInbox(after?: Cursor): AsyncGenerator<InboxEntry, void> {
     let [hasChanged, wakeUp] = [false, () => {}];
     const stopWatching = this.watchProgress(() => {
@@ -139,7 +143,7 @@ export class DeviceClient {
     try {
       for (let cursor = after; ;) {
         hasChanged = false;
-        const entries = await this.readInbox(cursor);
+        const entries = await this.#readInboxWithRetries(cursor);
         yield* entries;
         cursor = entries.at(-1)?.cursor ?? cursor;
         if (entries.length === 0 && !hasChanged) {
@@ -250,6 +254,17 @@ export class DeviceClient {
   /** Finishes the writes made so far, cancels the calls that wait, and ends this client. Another tab takes over. */
   close(): Promise<void> {
     return this.#session.close();
+  }
+
+  async #readInboxWithRetries(after: Cursor | undefined): Promise<InboxEntry[]> {
+    for (;;) {
+      try {
+        return await this.readInbox(after);
+      } catch (error) {
+        if (!(error instanceof SorrelError && error.isRetryable) || this.#session.failure) throw error;
+        await new Promise((resolve) => setTimeout(resolve, READ_RETRY_DELAY_MS));
+      }
+    }
   }
 
   /** Runs a call that waits for the relay. `optionNames` are those that it has beside `timeLimitMs`. */

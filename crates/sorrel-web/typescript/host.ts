@@ -46,6 +46,8 @@ export interface DeviceStorage {
   /** By the names of `FILE_NAMES`. */
   files: Map<string, DeviceFile>;
   storageKey: Uint8Array | undefined;
+  /** It differs for a later device in the same location, where a client can outlive an erasure. */
+  storageId?: string;
   directory: DeviceDirectory;
   /** Follows the first commit of a new device, and every opening. */
   confirmDevice(): Promise<void>;

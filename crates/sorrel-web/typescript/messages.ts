@@ -22,6 +22,7 @@ export type Request =
 export interface StartResult {
   linkCode?: string;
   progress: Progress;
+  storageId?: string;
 }
 
 export type ClientMessage =
@@ -49,8 +50,6 @@ export interface TransportListener {
   handleAttached(): void;
   /** That worker has ended, and another will follow. */
   handleDetached(): void;
-  /** No worker can serve this client for now. */
-  handleUnavailable(error: ErrorDetails): void;
   handleMessage(message: WorkerMessage): void;
 }
 

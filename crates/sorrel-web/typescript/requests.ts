@@ -93,8 +93,8 @@ export class PendingRequests {
   handleResult({ id, value, error }: Extract<WorkerMessage, { type: "result" }>): void {
     const pending = this.#takeRequest(id);
     if (!error) pending?.resolve(value);
-    // An earlier leader may have committed it, and ended before its answer.
-    else pending?.reject(pending.postCount > 1 ? addUncertainty(error) : restoreError(error));
+    // An earlier leader may have committed it, and a cancellation withdraws no stored change.
+    else pending?.reject(pending.postCount > 1 || pending.isCancelled ? addUncertainty(error) : restoreError(error));
   }
 
   /** Cancels the calls that wait for the relay. The worker has stopped them once it answers a later request. */
@@ -118,11 +118,15 @@ export class PendingRequests {
   #limitTime(id: number, pending: PendingRequest, timeLimitMs: number): void {
     const delayMs = Math.min(timeLimitMs, MAX_TIME_LIMIT_MS);
     pending.deadlineMs = performance.now() + delayMs;
-    pending.timer = setTimeout(() => {
+    const expireCall = () => {
       this.#cancelCall(id, pending);
       const message = `timeout after timeLimitMs=${timeLimitMs}: the worker that has the device open has not answered`;
       this.#takeRequest(id)?.reject(new SorrelError("timedOut", message, true));
-    }, delayMs + TIME_LIMIT_GRACE_MS);
+    };
+    // In a thread that was busy, a single timer would overtake the result that has arrived meanwhile.
+    pending.timer = setTimeout(() => {
+      pending.timer = setTimeout(expireCall, TIME_LIMIT_GRACE_MS);
+    }, delayMs);
   }
 
   #cancelCall(id: number, pending: PendingRequest): void {

@@ -140,7 +140,8 @@ export class DeviceServer {
     this.#peers.set(peer, { ...preferences, hasCreditSource, cancellations: new Map() });
     // The calls so far may have found no source.
     if (hasCreditSource) this.#open.device.call("refillCredits", {}).catch(() => {});
-    return { linkCode: this.#open.device.getLinkCode(), progress: this.#open.device.getProgress() };
+    const { device, storage } = this.#open;
+    return { linkCode: device.getLinkCode(), progress: device.getProgress(), storageId: storage.storageId };
   }
 
   async #openDevice({ mode, options }: StartRequest): Promise<OpenDevice> {

@@ -43,6 +43,8 @@ export class Session implements TransportListener {
   readonly #preferences: Preferences;
   readonly #requests = new PendingRequests();
   #mode: StartMode;
+  #hasStarted = false;
+  #storageId: string | undefined;
   #restartTimer: ReturnType<typeof setTimeout> | undefined;
   #resolveStart!: (result: StartResult) => void;
   #rejectStart!: (error: unknown) => void;
@@ -101,12 +103,6 @@ export class Session implements TransportListener {
     this.#requests.detachWorker();
   }
 
-  handleUnavailable(error: ErrorDetails): void {
-    const storageError = { ...error, isRetryable: true };
-    this.#requests.failRequests(restoreError(storageError));
-    if (this.progress) this.#publishProgress({ ...this.progress, connection: { type: "offline" }, storageError });
-  }
-
   handleMessage(message: WorkerMessage): void {
     switch (message.type) {
       case "result":
@@ -130,8 +126,12 @@ export class Session implements TransportListener {
 
   #handleStarted(result: StartResult): void {
     if (this.failure) return;
-    const isFirstWorker = this.progress === undefined;
-    this.#mode = "open";
+    const isFirstWorker = !this.#hasStarted;
+    if (!isFirstWorker && result.storageId !== this.#storageId) {
+      void this.#end(new SorrelError("deviceNotFound", "the device was erased while this page was frozen or cached"));
+      return;
+    }
+    [this.#mode, this.#hasStarted, this.#storageId] = ["open", true, result.storageId];
     this.#requests.attachWorker((message) => this.#transport.postMessage(message));
     this.#publishProgress(result.progress);
     this.#postPreferences().then(
@@ -144,7 +144,9 @@ export class Session implements TransportListener {
   #handleFailedStart(error: ErrorDetails): void {
     const isTemporary = error.isRetryable || error.kind === "storageFailed";
     if (this.progress && isTemporary && !this.failure) {
-      this.handleUnavailable(error);
+      const storageError = { ...error, isRetryable: true };
+      this.#requests.failRequests(restoreError(storageError));
+      this.#publishProgress({ ...this.progress, connection: { type: "offline" }, storageError });
       this.#restartTimer = setTimeout(() => this.handleAttached(), RESTART_DELAY_MS);
     } else {
       void this.#end(restoreError(error));

@@ -229,9 +229,17 @@ export function defineScenarios(startApp) {
 
 /**
  * @param {string} directory
- * @param {string} text
+ * @param {Buffer | string} text
  */
-function hasText(directory, text) {
+export function hasText(directory, text) {
   const entries = readdirSync(directory, { recursive: true, withFileTypes: true });
-  return entries.some((entry) => entry.isFile() && readFileSync(join(entry.parentPath, entry.name)).includes(text));
+  return entries.some((entry) => {
+    try {
+      return entry.isFile() && readFileSync(join(entry.parentPath, entry.name)).includes(text);
+    } catch (error) {
+      // A running browser may have deleted it.
+      if (/** @type {NodeJS.ErrnoException} */ (error).code === "ENOENT") return false;
+      throw error;
+    }
+  });
 }

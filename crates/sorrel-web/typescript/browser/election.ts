@@ -31,21 +31,21 @@ export function openRequestChannel(leaderId: string, clientId: string): Broadcas
 }
 
 /** Resolves once the lock is held, which it stays until the worker ends. */
-export function acquireLock(lockName: string, options: LockOptions = {}): Promise<unknown> {
+function acquireLock(lockName: string, options: LockOptions = {}): Promise<unknown> {
   return new Promise((resolve, reject) => {
     navigator.locks.request(lockName, options, () => new Promise(() => resolve(undefined))).catch(reject);
   });
 }
 
 /**
- * A client inside an app's worker learns nothing of its page's entry into the back/forward cache. Chromium evicts
- * such a page for a new request of its lock, and not for one that already waits. So the request is renewed.
+ * A page in the back/forward cache can hold a lock, for example for a client inside an app's worker. Chromium
+ * evicts it for a new request of that lock, and not for one that already waits. So the request is renewed.
  */
-export async function acquireLeaderLock(storageName: string): Promise<unknown> {
+export async function acquireWithRenewal(lockName: string, mode: LockMode): Promise<unknown> {
   for (;;) {
     const signal = AbortSignal.timeout(LOCK_RENEWAL_INTERVAL_MS);
     try {
-      return await acquireLock(getLeaderLockName(storageName), { signal });
+      return await acquireLock(lockName, { mode, signal });
     } catch (error) {
       if (!signal.aborted) throw error;
     }

@@ -1,17 +1,15 @@
 import type { ClientMessage, TransportListener } from "../messages.js";
 import { announceLife, type ElectionMessage, openElectionChannel, openRequestChannel, waitForEnd } from "./election.js";
 
-type FollowerListener = Omit<TransportListener, "handleUnavailable">;
-
 /** Connects one client to whichever worker leads, which may be the one that runs this. */
 export class Follower {
   readonly #clientId = crypto.randomUUID();
-  readonly #listener: FollowerListener;
+  readonly #listener: TransportListener;
   readonly #election: BroadcastChannel;
   #requests: BroadcastChannel | undefined;
   #attachmentCount = 0;
 
-  constructor(storageName: string, listener: FollowerListener) {
+  constructor(storageName: string, listener: TransportListener) {
     this.#listener = listener;
     this.#election = openElectionChannel(storageName);
     // A leader takes a client that lacks this lock for ended.

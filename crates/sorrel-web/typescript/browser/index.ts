@@ -32,10 +32,18 @@ export class Client extends DeviceClient {
   /** Deletes the device for good, as soon as no tab has it open. A later `open` waits for that. Its group must still remove it. */
   static async erase(storageName: string): Promise<void> {
     checkEnvironment(storageName);
+    // A frozen page would get the locks, and keep them.
+    const pending = new AbortController();
+    const options = { signal: pending.signal };
+    const cancel = () =>
+      pending.abort(new SorrelError("interrupted", "the page was left or frozen before the erasure"));
+    for (const type of ["pagehide", "freeze"]) addEventListener(type, cancel, { ...options, capture: true });
     // A tab of release 0.4.0 holds only the second lock.
-    await navigator.locks.request(getUsageLockName(storageName), () =>
-      navigator.locks.request(getLeaderLockName(storageName), () => eraseStorage(storageName)),
-    );
+    await navigator.locks
+      .request(getUsageLockName(storageName), options, () =>
+        navigator.locks.request(getLeaderLockName(storageName), options, () => eraseStorage(storageName)),
+      )
+      .finally(() => pending.abort());
   }
 }
 

@@ -6,6 +6,8 @@ const RECORD_KEY = "record";
 export interface DeviceRecord {
   /** The database has had its first commit. */
   isCommitted: boolean;
+  /** Random. Release 0.4.0 has stored none. */
+  storageId?: string;
   /** Absent if the app supplies the storage key. */
   wrappedKey?: WrappedKey;
 }
@@ -35,8 +37,12 @@ export function writeRecord(keyStore: IDBDatabase, record: DeviceRecord): Promis
   return updateStore(keyStore, (store) => store.put(record, RECORD_KEY));
 }
 
-export function readValue<T>(keyStore: IDBDatabase, key: string): Promise<T | undefined> {
+export function readValue<T>(keyStore: IDBDatabase, key: IDBValidKey): Promise<T | undefined> {
   return waitForRequest(keyStore.transaction(STORE_NAME).objectStore(STORE_NAME).get(key));
+}
+
+export function listKeys(keyStore: IDBDatabase, range: IDBKeyRange): Promise<IDBValidKey[]> {
+  return waitForRequest(keyStore.transaction(STORE_NAME).objectStore(STORE_NAME).getAllKeys(range));
 }
 
 /** Makes all changes of `update` or none, and resolves once they survive a power loss. */

@@ -4,15 +4,19 @@
  * A flush covers a file's bytes. Chromium never syncs its index of the files, so a power loss deletes a new one
  * until the operating system has written that index by itself. Linux does after up to 40 s. A strict
  * transaction of IndexedDB is durable at once, so until then a result waits for its commit to be mirrored.
+ *
+ * IndexedDB keeps deleted values in its own files, but stores a `Blob` as a file that it deletes. So the chunks,
+ * which have blobs and keys that the database later erases, are encrypted with a key in a `Blob`.
  */
 
 import type { DeviceFile } from "../host.js";
-import { readValue, updateStore } from "./key_store.js";
+import { listKeys, readValue, updateStore } from "./key_store.js";
 
 const MIRROR_DURATION_MS = 60_000;
 const CHUNK_BYTES = 64 << 10;
 
 const STATE_KEY = "mirror";
+const SECRET_KEY = "mirror-secret";
 /** A chunk's key is its file's name and its index. Arrays follow all other keys. */
 const getChunkRange = () => IDBKeyRange.lowerBound([]);
 
@@ -23,14 +27,19 @@ interface MirrorState {
   isRestoring: boolean;
 }
 
+interface SealedChunk {
+  nonce: Uint8Array<ArrayBuffer>;
+  ciphertext: ArrayBuffer;
+}
+
 export class Mirror {
   readonly #keyStore: IDBDatabase;
   readonly #files = new Map<string, DeviceFile>();
   /** By file name. */
   readonly #changedChunks = new Map<string, Set<number>>();
   #state: MirrorState | undefined;
-  /** The stored chunks may be older than the files, as after a kill. */
-  #shouldReplaceChunks = true;
+  /** The first copy replaces the secret and all chunks, which may be older than the files, as after a kill. */
+  #chunkKey: CryptoKey | undefined;
   #hasFlushed = false;
   #update: Promise<void> = Promise.resolve();
   #end: Promise<void> = Promise.resolve();
@@ -72,21 +81,9 @@ export class Mirror {
   async restoreFiles(): Promise<void> {
     if (!this.#state?.isRestoring) return;
     for (const file of this.#files.values()) file.truncate(0);
-    await updateStore(this.#keyStore, (store) => {
-      const request = store.openCursor(getChunkRange());
-      request.onsuccess = () => {
-        if (!request.result) return;
-        const [[name, index], chunk] = [request.result.key as [string, number], request.result.value as Uint8Array];
-        let isWritten = false;
-        try {
-          isWritten = this.#files.get(name)?.write(chunk, index * CHUNK_BYTES) === chunk.length;
-        } catch {
-          // The aborted transaction fails the call.
-        }
-        if (isWritten) request.result.continue();
-        else store.transaction.abort();
-      };
-    });
+    const secret = await readValue<Blob>(this.#keyStore, SECRET_KEY);
+    // A device that has none has had no commit.
+    if (secret) await this.#writeChunks(await importSecret(await secret.arrayBuffer()));
     for (const file of this.#files.values()) file.flush();
     await this.#writeState(false);
   }
@@ -129,19 +126,43 @@ export class Mirror {
   /** It reads all chunks in one task, so they are what a kill at that time would leave. */
   async #copyChangedChunks(): Promise<void> {
     if (!this.#state) return;
+    const chunks = [...this.#changedChunks].flatMap(([name, indexes]) =>
+      [...indexes].map((index) => {
+        const buffer = new Uint8Array(CHUNK_BYTES);
+        return {
+          id: [name, index],
+          bytes: buffer.subarray(0, this.#files.get(name)?.read(buffer, index * CHUNK_BYTES)),
+        };
+      }),
+    );
+    for (const indexes of this.#changedChunks.values()) indexes.clear();
+    const [isFirstCopy, secret] = [!this.#chunkKey, crypto.getRandomValues(new Uint8Array(32))];
+    const key = this.#chunkKey ?? (await importSecret(secret));
+    this.#chunkKey = key;
+    const sealedChunks = await Promise.all(chunks.map(({ bytes }) => bytes.length > 0 && sealChunk(key, bytes)));
+    // The mirror may have ended meanwhile.
+    if (!this.#state) return;
     await updateStore(this.#keyStore, (store) => {
-      if (this.#shouldReplaceChunks) store.delete(getChunkRange());
-      this.#shouldReplaceChunks = false;
-      for (const [name, indexes] of this.#changedChunks) {
-        for (const index of indexes) {
-          const buffer = new Uint8Array(CHUNK_BYTES);
-          const byteCount = this.#files.get(name)?.read(buffer, index * CHUNK_BYTES) ?? 0;
-          if (byteCount > 0) store.put(buffer.slice(0, byteCount), [name, index]);
-          else store.delete([name, index]);
-        }
-        indexes.clear();
+      if (isFirstCopy) {
+        store.delete(getChunkRange());
+        store.put(new Blob([secret]), SECRET_KEY);
+      }
+      for (const [index, { id }] of chunks.entries()) {
+        if (sealedChunks[index]) store.put(sealedChunks[index], id);
+        else store.delete(id);
       }
     });
+  }
+
+  async #writeChunks(key: CryptoKey): Promise<void> {
+    for (const id of await listKeys(this.#keyStore, getChunkRange())) {
+      const [name, index] = id as [string, number];
+      const { nonce, ciphertext } = (await readValue(this.#keyStore, id)) as SealedChunk;
+      const bytes = new Uint8Array(await crypto.subtle.decrypt({ name: "AES-GCM", iv: nonce }, key, ciphertext));
+      if (this.#files.get(name)?.write(bytes, index * CHUNK_BYTES) !== bytes.length) {
+        throw new DOMException(`a write of byteCount=${bytes.length} was incomplete`, "QuotaExceededError");
+      }
+    }
   }
 
   async #writeState(isRestoring: boolean): Promise<void> {
@@ -155,8 +176,18 @@ export class Mirror {
     this.#state = undefined;
     const deletion = updateStore(this.#keyStore, (store) => {
       store.delete(STATE_KEY);
+      store.delete(SECRET_KEY);
       store.delete(getChunkRange());
     });
     await deletion.catch(() => {});
   }
+}
+
+function importSecret(secret: BufferSource): Promise<CryptoKey> {
+  return crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
+}
+
+async function sealChunk(key: CryptoKey, bytes: BufferSource): Promise<SealedChunk> {
+  const nonce = crypto.getRandomValues(new Uint8Array(12));
+  return { nonce, ciphertext: await crypto.subtle.encrypt({ name: "AES-GCM", iv: nonce }, key, bytes) };
 }

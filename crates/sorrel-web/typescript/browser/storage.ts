@@ -73,7 +73,8 @@ export async function openStorage(
     }
     if (!hasData) {
       // The key is durable before anything is encrypted with it.
-      record = { isCommitted: false, wrappedKey: suppliedKey ? undefined : await generateWrappedKey() };
+      const wrappedKey = suppliedKey ? undefined : await generateWrappedKey();
+      record = { isCommitted: false, storageId: crypto.randomUUID(), wrappedKey };
       await writeRecord(keyStore, record);
     }
     const storageKey = suppliedKey ?? (await readGeneratedKey(record, mode, storageName));
@@ -84,7 +85,15 @@ export async function openStorage(
       await waitUntilDurable();
       if (!record?.isCommitted) await writeRecord(keyStore, { ...record, isCommitted: true });
     };
-    return { files, storageKey, directory: DIRECTORY, confirmDevice, waitUntilDurable, close };
+    return {
+      files,
+      storageKey,
+      storageId: record?.storageId,
+      directory: DIRECTORY,
+      confirmDevice,
+      waitUntilDurable,
+      close,
+    };
   } catch (error) {
     await close();
     throw error;

@@ -2,18 +2,21 @@
 
 import { DeviceServer } from "../server.js";
 import {
-  acquireLeaderLock,
-  acquireLock,
+  acquireWithRenewal,
   announceLife,
   type ElectionMessage,
+  getLeaderLockName,
   getUsageLockName,
   openElectionChannel,
   openRequestChannel,
   waitForEnd,
 } from "./election.js";
 import { Follower } from "./follower.js";
+import { delayUntilDurable } from "./socket.js";
 import { openStorage } from "./storage.js";
 import type { OwnWorkerMessage, PageMessage } from "./transport.js";
+
+const BrowserSocket = WebSocket;
 
 let follower: Follower | undefined;
 let server: DeviceServer | undefined;
@@ -27,26 +30,20 @@ self.onmessage = async ({ data }: MessageEvent<PageMessage>) => {
   } else if ("message" in data) {
     follower?.postMessage(data.message, data.attachmentCount);
   } else {
-    joinTabs(data.storageName).catch(reportError);
+    joinTabs(data.storageName, data.module).catch(reportError);
   }
 };
 
-async function joinTabs(storageName: string): Promise<void> {
-  // At a takeover the site may be unreachable, or have another release.
-  const module = await fetchModule();
-  await acquireLock(getUsageLockName(storageName), { mode: "shared" });
+postToPage("loaded");
+
+async function joinTabs(storageName: string, module: ArrayBuffer): Promise<void> {
+  await acquireWithRenewal(getUsageLockName(storageName), "shared");
   follower = new Follower(storageName, {
     handleAttached: () => postToPage("attached"),
     handleDetached: () => postToPage("detached"),
     handleMessage: postToPage,
   });
   await leadTabs(storageName, module);
-}
-
-async function fetchModule(): Promise<ArrayBuffer> {
-  const response = await fetch(new URL("../generated/sorrel_web_bg.wasm", import.meta.url));
-  if (!response.ok) throw new Error(`url=${response.url} has status=${response.status}`);
-  return response.arrayBuffer();
 }
 
 function postToPage(message: OwnWorkerMessage): void {
@@ -65,13 +62,17 @@ function reportFailure(event: Event, error: unknown): void {
 
 async function leadTabs(storageName: string, module: ArrayBuffer): Promise<void> {
   const leaderId = crypto.randomUUID();
-  await acquireLeaderLock(storageName);
+  await acquireWithRenewal(getLeaderLockName(storageName), "exclusive");
   await announceLife(leaderId);
   if (isStopped) return;
   const deviceServer: DeviceServer = new DeviceServer({
     location: storageName,
     loadModule: async () => module,
-    openStorage: (mode, key) => openStorage(storageName, mode, key, (error) => deviceServer.reportFailure(error)),
+    async openStorage(mode, key) {
+      const storage = await openStorage(storageName, mode, key, (error) => deviceServer.reportFailure(error));
+      globalThis.WebSocket = delayUntilDurable(BrowserSocket, storage.waitUntilDurable);
+      return storage;
+    },
     waitForNextTask: createTaskWaiter(),
   });
   server = deviceServer;
