@@ -45,5 +45,6 @@ A seed fixes the random numbers, and not the timing.
 | With the lock of [34.4](../bugs/bug-34.4-sends-overtake-and-close-drops-them.md) | 3571, 48109, 77023 | 35,204 | No violation |
 | With the queue of writes | 9109, 26183, 61991 | | [44.2](../bugs/bug-44.2-repeated-call-fails-and-is-delivered.md) in 9109 |
 | With its fix | 9109 again; 15427, 38861, 90053 | 40,098 | No violation
+| With the fixes of 53.1 to 53.8 | 4447, 52813, 83311 | 35,757 | No violation |
 
 **Wrong guess.** The first checker required ascending numbers of each sender, and failed in seed 101. A restored device that sends before it connects forks its stream, as the protocol says. It now allows one step back for each restored ID.
