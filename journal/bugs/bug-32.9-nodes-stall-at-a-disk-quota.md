@@ -9,7 +9,7 @@
 **Fix** (`tiered/reserve_file/quota.rs`). After an `EDQUOT` the store counts no free space, until the reserve can be allocated twice. If a truncation fails with it, the reserve is removed and allocated again, one step smaller.
 Reading the quota would need an interface for each file system, and privileges on btrfs.
 
-**Cost.** None without a quota. At one, each measurement of the disk tries an allocation. A node learns of the quota only from a failed write, so set `capacity` below it to get the early warnings.
+**Cost.** None without a quota. At one, each measurement of the disk tries an allocation. A node learns of the quota only from a failed write, which is too late if its own cells have used it up ([52.2](bug-52.2-own-cells-use-up-a-quota.md)).
 While the reserve is replaced, all of it is free to a program that keeps writing ([20.232](bug-20.232-failed-flush-releases-reserve.md)).
 
 **Test.** `regressions/tests/test_disk_quota.py`. No test has a user quota of ext4 or XFS.

@@ -1,12 +1,22 @@
-"""A disk quota that another program has used up is a full disk, although the volume has space."""
+"""A disk quota that is used up is a full disk, although the volume has space."""
 
 import contextlib
 import os
 
+import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, decode_blobs
-from harness.isolation import mount_image
+from harness.devices import Session, create_group, create_groups, decode_blobs
+from harness.isolation import mount_image, mount_volume
 from harness.processes import MIB, require_condition, run_command, wait_until
+
+QUOTA_MIB = 140
+CAPACITY_MIB = 120
+
+
+def mount_with_quota(directory, quota_mib):
+    mount_image(directory, 4096, "mkfs.btrfs")
+    run_command("btrfs", "quota", "enable", directory)
+    run_command("btrfs", "qgroup", "limit", f"{quota_mib}M", directory)
 
 
 def exhaust_quota(directory):
@@ -22,9 +32,7 @@ def test_relay_refuses_and_delivers_at_a_btrfs_quota(root, has_trigger, timeout_
     cluster = Cluster(root, options=["--shards", 16])
     directories = [cluster.get_data_directory(name) for name in cluster.nodes]
     for directory in directories:
-        mount_image(directory, 4096, "mkfs.btrfs")
-        run_command("btrfs", "quota", "enable", directory)
-        run_command("btrfs", "qgroup", "limit", "100M", directory)
+        mount_with_quota(directory, 100)
     cluster.start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     blob = os.urandom(MIB)
@@ -59,3 +67,42 @@ def test_relay_refuses_and_delivers_at_a_btrfs_quota(root, has_trigger, timeout_
     for directory in directories:
         (directory / "other-file").unlink(missing_ok=True)
     assert session.wait_for_event("sent", timeout_s, key=key)
+
+
+@pytest.mark.known_issue("52.2")
+def test_sends_resume_after_the_cells_that_filled_a_quota_are_delivered(
+    root, has_trigger, timeout_s
+):
+    """No other program writes, and `capacity` is below the quota.
+
+    The control has volumes of the same size instead of a quota.
+    """
+    cluster = Cluster(root, options=["--shards", 16])
+    directories = [cluster.get_data_directory(name) for name in cluster.nodes]
+    for directory in directories:
+        if has_trigger:
+            mount_with_quota(directory, QUOTA_MIB)
+        else:
+            mount_volume(directory, f"{QUOTA_MIB}M")
+    cluster.set_option(cluster.nodes, "capacity", f"{CAPACITY_MIB}MiB")
+    cluster.start_all()
+    groups = create_groups(cluster, 6)
+    senders = [Session(sender) for sender, _ in groups]
+    for _ in range(25):
+        keys = [sender.send_blob(os.urandom(MIB)) for sender in senders]
+    require_condition(
+        lambda: all(sender.list_events("refused") for sender in senders), "nothing is refused"
+    )
+
+    for _, receiver in groups:
+        Session(receiver)
+
+    def count_unsent():
+        pairs = zip(senders, keys, strict=True)
+        return sum(not sender.list_events("sent", key=key) for sender, key in pairs)
+
+    assert wait_until(lambda: count_unsent() == 0, timeout_s), (
+        [cluster.get_metric(name, "cells") for name in cluster.nodes],
+        cluster.list_node_values("used_percent"),
+        {path.name: path.stat().st_blocks // 2 for path in directories[0].iterdir()},
+    )

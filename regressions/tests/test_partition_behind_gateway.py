@@ -1,4 +1,4 @@
-"""A gateway that reaches both sides of a partition sends each write to its majority's side."""
+"""A gateway that reaches both sides of a partition serves each shard on its majority's side."""
 
 import subprocess
 import time
@@ -55,3 +55,31 @@ def test_sends_continue_while_the_nodes_are_split_into_two_halves(root, has_trig
     is_sent = wait_until(lambda: count_unsent() == 0, 60)
     require(not has_trigger or load.poll() is None, "the load has ended")
     assert is_sent, f"unsent_count={count_unsent()} of {len(senders)} after 60 s"
+
+
+def test_delivery_continues_while_two_pods_are_split_unevenly(root, has_trigger, timeout_s):
+    """One side has one node of the first pod and five of the second. In the control it has three
+    of each. Either way every shard has a majority on a side with a node of the gateway's pod.
+    """
+    cluster = Cluster(root, "abc" * 4, ["--shards=32", "--pod-size=6"]).start_all()
+    groups = [[Session(device) for device in group] for group in create_groups(cluster, 12)]
+    for sender, receiver in groups:
+        sender.send_blob(b"first note")
+        receiver.require_event("blob")
+    nodes = cluster.get_status()["nodes"]
+    pods = [[f"node-{node['node_id']}" for node in nodes if node["pod"] == pod] for pod in (0, 1)]
+    first_count, second_count = (1, 5) if has_trigger else (3, 3)
+    side = pods[0][:first_count] + pods[1][:second_count]
+
+    cluster.network.partition_hosts(side, [name for name in cluster.nodes if name not in side])
+    time.sleep(20)
+    keys = [sender.send_blob(b"note") for sender, _ in groups]
+
+    def count_undelivered():
+        return sum(b"note" not in receiver.list_blobs() for _, receiver in groups)
+
+    is_delivered = wait_until(lambda: count_undelivered() == 0, timeout_s)
+    pairs = zip(groups, keys, strict=True)
+    unsent_count = sum(not group[0].list_events("sent", key=key) for group, key in pairs)
+    subscription_count = cluster.get_metric("gateway-0", "subscriptions")
+    assert is_delivered, f"{count_undelivered()=} {unsent_count=} {subscription_count=} of 24"

@@ -90,6 +90,10 @@ async fn ends_a_redirect_loop() {
     device.send(1, create_subscribe(0)).await;
     harness.receive_request().await.redirect(&[1]);
     harness.receive_request().await.redirect(&[0]);
+    // A node that no redirect has named may be on the other side of a partition.
+    let request = harness.receive_request().await;
+    assert_eq!(request.node_index, 2);
+    request.redirect(&[0, 1]);
     assert_eq!(device.receive().await, (1, UNAVAILABLE));
     harness.wait_for_metric("subscriptions", 0).await;
     assert_eq!(harness.get_metric("failed_writes_total").await, 0);

@@ -91,8 +91,14 @@ async fn confirms_nothing_without_a_majority() {
     cluster.stop_node(1);
     cluster.stop_node(2);
     let mut gateway = cluster.connect_gateway(0).await;
-    let response = gateway.append(&READ_KEY, build_cells(0..1)).await;
-    assert_eq!(response, Err(Failure::Unavailable));
+    // A declined write fails at once, and an attempted one after its timeout.
+    let mut duration = std::time::Duration::ZERO;
+    while duration < sorrel_relay::message::VOTE_LIFETIME / 2 {
+        let started_at = std::time::Instant::now();
+        let response = gateway.append(&READ_KEY, build_cells(0..1)).await;
+        assert_eq!(response, Err(Failure::Unavailable));
+        duration = started_at.elapsed();
+    }
 }
 
 #[tokio::test]

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub link_delay: Duration,
     /// Selects the links that have `link_delay`, by the indexes of their ends.
     pub is_link_delayed: fn(u32, u32) -> bool,
+    /// With the index of their node.
+    started_writes: BTreeMap<Tag, (u32, MailboxWrite)>,
     pub sent_bytes: usize,
     /// If set, receives the source, target and encoding of each message.
     pub recorded: Option<Vec<(u32, u32, Vec<u8>)>>,
@@ -178,6 +180,7 @@ impl Cluster {
             drop_filter: |_| false,
             link_delay: Duration::ZERO,
             is_link_delayed: |_, _| true,
+            started_writes: BTreeMap::new(),
             sent_bytes: 0,
             recorded: None,
             links: BTreeSet::new(),
@@ -331,6 +334,7 @@ impl Cluster {
             mailbox_id,
             operation,
         };
+        self.started_writes.insert(tag, (index, write.clone()));
         self.send_request(index, GatewayRequest::Write(tag, write));
         tag
     }
@@ -340,15 +344,20 @@ impl Cluster {
         self.start_write(index, mailbox_id, Operation::Update { append, remove })
     }
 
+    /// Repeats the write while its node declines it, so that a failure is that of an attempt.
     pub fn finish_write(&mut self, tag: Tag) -> WriteResult {
+        let deadline = self.now + 60 * SECOND;
         self.wait_until(|cluster| !cluster.list_events(tag).is_empty());
+        while self.list_events(tag) == [GatewayEvent::Redirect(tag, Vec::new())] {
+            assert!(self.now < deadline, "the node keeps declining tag={tag:?}");
+            let (index, write) = self.started_writes[&tag].clone();
+            self.events.remove(&tag);
+            self.send_request(index, GatewayRequest::Write(tag, write));
+            self.wait_until(|cluster| !cluster.list_events(tag).is_empty());
+        }
         match self.list_events(tag) {
             [GatewayEvent::Response(_, response)] => Ok(response.clone()),
             [GatewayEvent::Failure(_, failure)] => Err(*failure),
-            // As from a gateway that has no other node.
-            [GatewayEvent::Redirect(_, node_ids)] if node_ids.is_empty() => {
-                Err(Failure::Unavailable)
-            }
             events => panic!("unexpected events {events:?}"),
         }
     }

@@ -113,8 +113,6 @@ fn coordinator_with_an_old_map_cannot_confirm_after_a_move() {
     cluster.run_for(SECOND / 10);
     cluster.drop_filter = |message| matches!(message, PeerMessage::Map(..));
     cluster.blocked.clear();
-    // Without open links node 2 would decline the write.
-    cluster.wait_until(|cluster| cluster.get_status(2).peer_link_count >= 2);
     assert_eq!(cluster.append(2, MAILBOX, 0..1), Err(Failure::Unavailable));
     assert_eq!(cluster.count_cells(1), 0);
 

@@ -42,9 +42,12 @@ fn wait_for_cells(cluster: &mut Cluster, cell_count: u64) -> TestResult {
 #[test]
 fn wiped_node_and_target_of_a_move_fetch_every_cell_in_pages() -> TestResult {
     let mut cluster = start_filled_cluster(0)?;
+    // Only an exchange without any cell ID passes. It fetches the record that the ack below has changed,
+    // because the source's list of missed changes names that record until a pull has completed.
     cluster.set_message_filter(Some(|_, _, message| {
         !matches!(message, PeerMessage::SyncRequest(request)
-            if matches!(&request.query, SyncQuery::Exchange { fetch, .. } if !fetch.is_empty()))
+            if matches!(&request.query, SyncQuery::Exchange { fetch, remove, check, .. }
+                if fetch.len() + remove.len() + check.len() > 0))
     }));
     cluster.wipe_disk(C);
     cluster.start_node(C);
