@@ -192,8 +192,14 @@ async fn serves_health_and_aggregate_metrics() {
         let count = page.get_sample(&format!("sorrel_node_{name}_seconds_count"));
         assert!(count >= Some(1.0), "{name}");
     }
-    let health = fetch_page(&format!("{base_url}/health")).await.unwrap();
-    assert_eq!(health.status_code, 200);
+    // It follows the peers' heartbeats, whose last may be from before they voted.
+    let wait_for_health = async {
+        let url = format!("{base_url}/health");
+        while fetch_page(&url).await.unwrap().status_code != 200 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    (tokio::time::timeout(TIMEOUT, wait_for_health).await).unwrap();
 }
 
 #[tokio::test]
