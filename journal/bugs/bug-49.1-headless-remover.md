@@ -11,4 +11,4 @@ A modified program, 0.4.0, and a repair answer that is under way skip that check
 
 **Cost.** One token write and one round trip before each batch of deletions, and before the blobs behind it.
 
-**Test.** `test_deletion_quarantine.py`. The simulator's removed devices skip the check, so that they still test the quarantine. No test shows the case that remains.
+**Test.** `test_deletion_quarantine.py`. The simulator's removed devices skip the check, so that they still test the quarantine. `modified_program_erases_nothing_after_a_removal_without_the_heads` shows the case that remains, and is expected to fail.

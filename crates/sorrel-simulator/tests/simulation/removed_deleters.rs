@@ -68,6 +68,52 @@ fn erases_nothing_through_a_replica_without_the_seal() {
     assert!(arrival_count > 0);
 }
 
+/// The restored backup of a stolen phone removes it without the heads, because the laptop is dormant.
+fn delete_after_removal_by_backup(is_program_modified: bool) {
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [laptop, stolen] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, laptop, 3);
+        simulation.run_until_converged();
+        let backup = simulation.take_backup(stolen);
+        simulation.set_presence(laptop, Presence::Asleep);
+        let link = LinkProperties {
+            latency: 2 * SECOND,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(stolen, link);
+        send_until_sent(&mut simulation, stolen, 1);
+        simulation.run_for(MINUTE);
+        simulation.set_fault_rates(FaultRates {
+            unsealed_replica: 1.0,
+            ..FaultRates::default()
+        });
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+        simulation.force_removal(copy, stolen);
+
+        if is_program_modified {
+            simulation.skip_deletion_check(stolen);
+        }
+        simulation.delete_blobs(stolen, &blobs);
+        simulation.run_for(10 * MINUTE);
+
+        wake_and_converge(&mut simulation);
+    }
+}
+
+#[test]
+fn erases_nothing_after_a_removal_without_the_heads() {
+    delete_after_removal_by_backup(false);
+}
+
+/// Known issue 49.1.
+#[test]
+#[should_panic(expected = "removed deleter")]
+fn modified_program_erases_nothing_after_a_removal_without_the_heads() {
+    delete_after_removal_by_backup(true);
+}
+
 #[test]
 fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
     for is_departure in [false, true] {

@@ -76,28 +76,31 @@ async fn flushes_earlier_blobs_while_the_app_sends() {
     .await;
 }
 
-/// Returns an online phone, and a new laptop that waits for a blob which only its offline author still has.
-async fn create_waiting_laptop(relay: &TestRelay, release_after: Duration) -> [Client; 3] {
-    let [phone, tablet] = relay.create_group(["a", "b"], release_after).await;
+/// Returns an online phone, an offline tablet and a laptop. The first and the last are new, and wait for the tablet's
+/// blob, whose other holder is offline too.
+async fn create_waiting_laptop(relay: &TestRelay) -> [Client; 3] {
+    let [holder, tablet] = relay.create_group(["d", "b"], LONG_RELEASE_AFTER).await;
     deliver_blob(&tablet, "first").await;
+    holder.close().await;
+    let (phone, laptop) = (relay.link_device("a").await, relay.link_device("c").await);
+    for client in [&phone, &laptop] {
+        client.set_online(false).await.unwrap();
+        add_device(&tablet, client).await;
+    }
     tablet.close().await;
-    let entries = phone.read_inbox(None, 1).await.unwrap();
-    assert_eq!(phone.prune(Some(entries[0].cursor)).await.unwrap(), 1);
-    let directory = relay.get_path("c");
-    let config = DeviceConfig {
-        release_after,
-        ..DeviceConfig::default()
-    };
-    let laptop = Client::link(directory, relay.get_url(), config, ClientOptions::default());
-    let laptop = laptop.await.unwrap();
-    add_device(&phone, &laptop).await;
+    let is_waiting =
+        |progress: &Progress| progress.phase == SyncPhase::Waiting { missing_count: 1 };
+    for client in [&phone, &laptop] {
+        client.set_online(true).await.unwrap();
+        wait_for_progress(client, is_waiting).await;
+    }
     [phone, tablet, laptop]
 }
 
 #[tokio::test]
 async fn rejects_removal_for_missing_blobs_while_that_member_sends() {
     let relay = TestRelay::start().await;
-    let [phone, tablet, laptop] = create_waiting_laptop(&relay, LONG_RELEASE_AFTER).await;
+    let [phone, tablet, laptop] = create_waiting_laptop(&relay).await;
     let _proxy = add_delay(&relay, &laptop).await;
 
     let result = run_beside_sender(&phone, laptop.remove_device(tablet.get_device_id())).await;
@@ -134,10 +137,7 @@ async fn reports_refusal_and_push_update_while_the_app_sends() {
 #[tokio::test]
 async fn expires_timeout_of_recv_while_a_member_or_another_process_sends() {
     let relay = TestRelay::start().await;
-    let [phone, _, laptop] = create_waiting_laptop(&relay, LONG_RELEASE_AFTER).await;
-    let is_waiting =
-        |progress: &Progress| progress.phase == SyncPhase::Waiting { missing_count: 1 };
-    wait_for_progress(&laptop, is_waiting).await;
+    let [phone, _, laptop] = create_waiting_laptop(&relay).await;
     laptop.set_online(false).await.unwrap();
 
     for sender in [&phone, &laptop] {
