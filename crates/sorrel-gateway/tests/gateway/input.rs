@@ -93,7 +93,7 @@ async fn one_blob_to_a_large_group_makes_no_heavy_sender_but_a_series_does() {
         for tick_index in 0..30 {
             harness.send(light_id, blob_index * 30 + tick_index, create_write(0, 100));
             if tick_index == 0 && blob_index > 0 {
-                let frames = (0..11).flat_map(|tag| encode_shared_write(tag, tag == 10));
+                let frames = (0..15).flat_map(|tag| encode_shared_write(tag, tag == 14));
                 (harness.router).handle_device_message(id, frames.collect(), harness.now);
             }
             harness.poll_directive(id);
