@@ -6,7 +6,7 @@
 
 **Cause.** A batch entered the worker's queue one blob at a time. Packs, deletions, empty blobs and `close` did not wait for the semaphore of the queued bytes. Python and Kotlin queued only `send` and `send_batch`.
 
-**Fix.** The Rust client has one queue of waiting writes, `worker/write_queue.rs`. The module starts calls in their order, and a session's `close` awaits its writes. Both bindings queue packs and deletions too.
+**Fix.** The Rust client has one queue of waiting writes, `worker/write_queue.rs`. The module starts calls in their order, and a session's `close` awaits its writes. Both bindings queue packs and deletions too, and `wait_until_deleted` waits for that queue within its time limit.
 
 **First attempt.** A fair asynchronous lock passed every test, and is in the commit "Keep writes in call order, and make errors describe their own call". But a future that holds it and is no longer polled, as in a
 branch of `select!`, blocks all later writes. So the worker admits the waiting writes itself.

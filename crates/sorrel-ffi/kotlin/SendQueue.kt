@@ -1,5 +1,6 @@
 package sorrel
 
+import java.time.Duration
 import kotlinx.coroutines.*
 
 // The limits of one call, which are those of one commit. Further sends wait for the next call.
@@ -53,8 +54,13 @@ internal class SendQueue(private val client: Client) {
         runEntry(Call { client.submitDeletion(copies) })
     }
 
-    suspend fun waitForEarlierWrites() {
-        synchronized(entries) { entries.lastOrNull() }?.result?.join()
+    /** Returns the rest of `timeLimit`. */
+    suspend fun waitForEarlierWrites(timeLimit: Duration?): Duration? {
+        val result = synchronized(entries) { entries.lastOrNull() }?.result ?: return timeLimit
+        val startNanoseconds = System.nanoTime()
+        withTimeoutOrNull(timeLimit?.toMillis() ?: Long.MAX_VALUE) { result.join() }
+            ?: throw SorrelException.Retryable(ErrorKind.TIMED_OUT, "earlier writes are not committed")
+        return timeLimit?.minusNanos(System.nanoTime() - startNanoseconds)?.coerceAtLeast(Duration.ZERO)
     }
 
     /** Rejects further sends, and waits until those so far have a result. */

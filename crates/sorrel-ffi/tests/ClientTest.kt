@@ -222,6 +222,7 @@ private suspend fun Group.commitsPacksAndDeletionsAfterEarlierSends() = coroutin
     val packed = async(start = CoroutineStart.UNDISPATCHED) { phone.sendPacked(listOf(NOTE)).single() }
     launch(start = CoroutineStart.UNDISPATCHED) { phone.deleteBlobs(listOf(old.id)) }
     val deletion = async(start = CoroutineStart.UNDISPATCHED) { phone.waitUntilDeleted() }
+    assertRetryable(ErrorKind.TIMED_OUT) { phone.waitUntilDeleted(Duration.ofMillis(50)) }
     phone.resume()
 
     assertEquals(listOf(2UL, 3UL, 4UL), (sends + packed).awaitAll().map { it.seq })

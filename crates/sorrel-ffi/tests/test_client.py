@@ -102,6 +102,8 @@ async def test_delivers_blobs_once_and_in_order(tmp_path):
         members = {member.name: member for member in (await phone.get_status()).members}
         assert abs(time.time() - members["Läptop"].last_seen.timestamp()) < TIMEOUT.total_seconds()
 
+        assert await phone.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
+        assert await phone.prune(None) == 3
         await laptop.prune(page[-1].cursor)
         assert [entry.content.seq for entry in await laptop.read_inbox()] == [3]
 
@@ -191,7 +193,13 @@ async def test_commits_packs_and_deletions_after_earlier_sends(tmp_path):
 
         assert [receipt.seq for receipt in (first, packed, last)] == [2, 3, 4]
         await phone.set_online(True)
-        await asyncio.gather(phone.delete_blobs([last.id]), phone.wait_until_deleted())
+        await phone.pause()
+        deletion = asyncio.gather(phone.delete_blobs([last.id]), phone.wait_until_deleted())
+        await asyncio.sleep(0)
+        limited_wait = phone.wait_until_deleted(timedelta(milliseconds=50))
+        await assert_fails(limited_wait, SorrelError.Retryable, ErrorKind.TIMED_OUT)
+        await phone.resume()
+        await deletion
         assert [blob.seq for blob in await phone.read_own_blobs()] == [2, 3]
 
 

@@ -5,6 +5,7 @@ times the send itself.
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Iterable
 from datetime import timedelta
@@ -85,7 +86,18 @@ class Client(bindings.Client):  # type: ignore[misc]
 
     async def wait_until_deleted(self, time_limit: timedelta | None = None) -> None:
         """Waits until the deletions of the earlier `delete_blobs` calls are sent."""
-        await self._queue_send(partial(asyncio.sleep, 0))
+        start_time = time.monotonic()
+        earlier_writes = self._queue_send(partial(asyncio.sleep, 0))
+        try:
+            await asyncio.wait_for(
+                earlier_writes, None if time_limit is None else time_limit.total_seconds()
+            )
+        except TimeoutError:
+            kind, detail = bindings.ErrorKind.TIMED_OUT, "earlier writes are not committed"
+            raise bindings.SorrelError.Retryable(kind=kind, detail=detail) from None
+        if time_limit is not None:
+            elapsed = timedelta(seconds=time.monotonic() - start_time)
+            time_limit = max(time_limit - elapsed, timedelta())
         await super().wait_until_deleted(time_limit)
 
     def _queue_send(self, content: Any) -> asyncio.Future[Any]:

@@ -119,6 +119,8 @@ export function defineScenarios(startApp) {
     assert.equal((await app.run(({ client }) => client.syncOnce(300_000))).type, "waiting");
 
     laptop.start();
+    await waitUntil(context, () => app.run(async ({ client }) => (await client.syncOnce(600_000)).type === "synced"));
+    assert.equal((await app.run(({ client }) => client.getStatus())).inboxCount, 50);
     assert.deepEqual(await readTexts(app, 50), texts);
   });
 
