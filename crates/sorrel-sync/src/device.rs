@@ -279,6 +279,9 @@ impl<S: Storage> Device<S> {
         let is_connected = self.context.session.is_connected();
         let result = self.transact(|components, context| {
             context.timers.advance(now);
+            if context.status_pass.drops_records() {
+                context.database.storage.use_reserve(0)?;
+            }
             let outdated_version = match was_migrated {
                 true => None,
                 false => v3::find_outdated_version(&mut context.database)?,
@@ -328,6 +331,11 @@ impl<S: Storage> Device<S> {
             is_idle: is_drained && !self.components.is_busy(&self.context),
             has_deferred_uploads: self.components.has_deferred_uploads(),
         };
+        if (self.components.history.erasures).run_steps(&mut self.context.database) {
+            // Nothing else would report the events of that commit. This one is durable whatever the result.
+            self.refresh = Refresh::Reload;
+            let _ = self.commit(now);
+        }
         Ok(())
     }
 

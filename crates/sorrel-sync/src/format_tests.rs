@@ -159,6 +159,7 @@ const ALL_TABLES: &[Table] = {
         PackedRecords,
         FirstBlobIndex,
         RequeuedRecord,
+        ErasedPayload,
         QuarantinedDeletion,
     ]
 };
@@ -314,6 +315,7 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         }
         Table::Deletion => Fixtures::assert_samples::<history::StoredDeletion>,
         Table::ListedRecord => Fixtures::assert_samples::<history::ListedRecord>,
+        Table::ErasedPayload => Fixtures::assert_samples::<history::ErasedPayload>,
         Table::LateDuplicate => Fixtures::assert_samples::<BlobId>,
         Table::DeletionQueue => Fixtures::assert_samples::<delivery::deletion_queue::QueuedRecord>,
         Table::QuarantinedDeletion => {

@@ -13,6 +13,9 @@ use crate::worker::{Call, Worker};
 /// The writes of one transaction, unless a single blob is larger.
 const PRUNE_STEP_BYTES: usize = 2 * 1024 * 1024;
 
+/// A step that does not fit is halved down to this size.
+const MIN_PRUNE_STEP_BYTES: usize = 64 * 1024;
+
 impl Client {
     /// Deletes the inbox entries up to `through`, and the records that every member has
     /// acknowledged, and returns their space to the file system. Returns the number of deleted
@@ -25,6 +28,15 @@ impl Client {
         let result = self
             .run_prune_steps(through, &mut has_released_reserve)
             .await;
+        // Also after a failure, since earlier steps have freed pages.
+        while self
+            .run_between_commits(|worker| worker.release_free_pages())
+            .await
+        {}
+        if !matches!(result, Ok(0)) {
+            // A full disk may have ended the connection.
+            self.run_between_commits(Worker::skip_backoff).await;
+        }
         if has_released_reserve {
             self.run_between_commits(|worker| worker.get_storage().restore_reserve())
                 .await;
@@ -38,12 +50,13 @@ impl Client {
         has_released_reserve: &mut bool,
     ) -> Result<u64, ClientError> {
         let (mut record_count, mut is_first_step) = (0, true);
+        let mut step_bytes = PRUNE_STEP_BYTES;
         loop {
             let run_step = move |device: &mut SqliteDevice| {
-                match device.prune_step(through, PRUNE_STEP_BYTES) {
+                match device.prune_step(through, step_bytes) {
                     // Another call has pruned past `through` since the first step.
                     Err(DeviceError::UnknownCursor) if !is_first_step => {
-                        device.prune_step(None, PRUNE_STEP_BYTES)
+                        device.prune_step(None, step_bytes)
                     }
                     result => result,
                 }
@@ -62,6 +75,13 @@ impl Client {
                 self.run_between_commits(Worker::truncate_wal).await;
                 result = self.call_device(run_step).await;
             }
+            if result.as_ref().is_err_and(ClientError::is_storage_full)
+                && step_bytes > MIN_PRUNE_STEP_BYTES
+            {
+                step_bytes /= 2;
+                self.run_between_commits(Worker::truncate_wal).await;
+                continue;
+            }
             let step = result?;
             record_count += step.blob_count;
             self.run_between_commits(Worker::truncate_wal).await;
@@ -69,14 +89,6 @@ impl Client {
                 break;
             }
             is_first_step = false;
-        }
-        while self
-            .run_between_commits(|worker| worker.release_free_pages())
-            .await
-        {}
-        if record_count > 0 {
-            // A full disk may have ended the connection.
-            self.run_between_commits(Worker::skip_backoff).await;
         }
         Ok(record_count)
     }

@@ -13,7 +13,8 @@ use super::{SCHEMA_VERSION, StorageKey};
 pub struct StorageOptions {
     /// Encrypts every value. A database that was created with a key opens only with that key.
     pub key: Option<StorageKey>,
-    /// Size of the database above which writes fail as on a full disk. One of an earlier release may
+    /// Size of the database above which writes fail as on a full disk. A deletion may exceed it by 1 MiB,
+    /// until the next `prune`. One of an earlier release may
     /// exceed it by 256 KiB while it is too full to be upgraded. Default: no limit.
     pub max_database_bytes: Option<u64>,
     /// How long to wait for another process's transaction. SQLite itself waits for 10 s if that process is

@@ -26,6 +26,9 @@ const LOW_SPACE_BYTES: usize = 16 << 10;
 /// The margin of [`DiskSpace::Limited`].
 const MARGIN_BYTES: u64 = 128 << 10;
 
+/// What it holds back for deletions.
+const RESERVE_BYTES: u64 = 256 << 10;
+
 /// What an entry takes beside its key and its value.
 const ENTRY_BYTES: usize = 100;
 
@@ -107,6 +110,7 @@ impl Disk {
             has_written: false,
             added_bytes: 0,
             initial_bytes: 0,
+            uses_reserve: false,
         }
     }
 
@@ -156,6 +160,8 @@ pub(super) struct ProcessStorage {
     added_bytes: usize,
     /// The used bytes before the transaction. Measured only with [`DiskSpace::Limited`].
     initial_bytes: u64,
+    /// The transaction may exceed a [`DiskSpace::Limited`].
+    uses_reserve: bool,
 }
 
 impl Storage for ProcessStorage {
@@ -168,7 +174,13 @@ impl Storage for ProcessStorage {
         Ok(space.map(|(max_bytes, used_bytes)| max_bytes.saturating_sub(used_bytes)))
     }
 
+    fn use_reserve(&mut self, _freed_bytes: u64) -> Result<(), StorageError> {
+        self.uses_reserve |= !self.has_written;
+        Ok(())
+    }
+
     fn begin(&mut self) -> Result<bool, StorageError> {
+        self.uses_reserve = false;
         let space = self.disk.0.borrow_mut().measure_space()?;
         self.initial_bytes = space.map_or(0, |(_, used_bytes)| used_bytes);
         self.disk
@@ -184,7 +196,8 @@ impl Storage for ProcessStorage {
         {
             let growth_bytes = used_bytes.saturating_sub(self.initial_bytes);
             let margin_bytes = MARGIN_BYTES * u64::from(growth_bytes <= LOW_SPACE_BYTES as u64);
-            if growth_bytes > 0 && used_bytes > max_bytes + margin_bytes {
+            let reserve_bytes = RESERVE_BYTES * u64::from(self.uses_reserve);
+            if growth_bytes > 0 && used_bytes > max_bytes + margin_bytes + reserve_bytes {
                 return Err(StorageError::Full);
             }
         }

@@ -166,3 +166,26 @@ fn receives_a_backlog_that_follows_evicted_blobs() {
         "known issue: 48.1"
     );
 }
+
+/// Bug 31.4. The deletion has several cells, and follows blobs that do not fit.
+#[test]
+fn device_that_retained_blobs_have_filled_gets_their_deletion() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, laptop] = simulation.create_group();
+        let mut send_note = |index| simulation.try_replace_blobs(author, &[index; 6000], &[], true);
+        let notes = Vec::from_iter((0..200).map(|index| send_note(index).unwrap()));
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let blobs = simulation.send_blobs(author, 60, 6000);
+        simulation.delete_blobs(author, &notes);
+        simulation.run_for(MINUTE);
+        simulation.destroy(author);
+
+        simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(10 * MINUTE);
+
+        assert_eq!(simulation.list_shown_blobs(laptop), blobs, "seed={seed}");
+    }
+}

@@ -34,6 +34,12 @@ pub trait Storage: 'static {
         Ok(false)
     }
 
+    /// Lets the open transaction use the space that the storage holds back, because it leads to free space. It
+    /// will overwrite about `freed_bytes`. Fails if its earlier writes do not fit without that space.
+    fn use_reserve(&mut self, _freed_bytes: u64) -> Result<(), StorageError> {
+        Ok(())
+    }
+
     /// Starts an exclusive transaction. Returns whether another process has committed since this
     /// handle's previous transaction.
     fn begin(&mut self) -> Result<bool, StorageError>;

@@ -18,7 +18,7 @@ use crate::base::record::{MAX_BLOB_BYTES, RecordKind};
 use crate::base::storage::{StorageError, StorageResult};
 use crate::history::{History, parse_records};
 use crate::message::envelope::{FRAGMENT_BYTES, MessageKind};
-use crate::message::{RecordCopy, ShareCopy};
+use crate::message::{RecordBatch, RecordCopy, ShareCopy};
 use crate::transport::context::Context;
 
 /// With more free space, a device stores every cell. Three quarters of it hold the fragments of the largest blob,
@@ -301,6 +301,31 @@ fn is_stored(
         }
     }
     Ok(true)
+}
+
+/// Keeps only the statuses and the deletions of `groups`, for a pass that has no room for other records.
+///
+/// It stores the first fragment of a deletion, so the next pass recognizes those that have preceded it.
+pub(crate) fn retain_statuses_and_deletions(
+    groups: &mut FragmentGroups,
+    reassembly: &Reassembly,
+    database: &mut Database,
+) -> StorageResult {
+    for (id, fragments) in std::mem::take(groups) {
+        let start = match fragments.get(&0) {
+            _ if id.kind != MessageKind::Original => None,
+            Some(start) => Some(start.clone()),
+            None => reassembly.read_stored_start(id, database)?,
+        };
+        let is_deletion = start.is_some_and(|start| {
+            matches!(&codec::decode_next::<RecordBatch>(&mut &start[..]).as_deref(),
+                Ok([copy]) if copy.header.get_kind() == RecordKind::Deletion)
+        });
+        if is_deletion || id.kind == MessageKind::Status {
+            groups.insert(id, fragments);
+        }
+    }
+    Ok(())
 }
 
 /// Estimates how many cells the relay pushes from the first of `cell_ids` on, before those of the other priority.

@@ -18,22 +18,24 @@ use crate::roster::{ChangeId, Epoch, Roster};
 /// A change since the device was opened.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
-    /// An own blob has become [`Sent`](crate::BlobState::Sent).
+    /// An own blob or deletion has become [`Sent`](crate::BlobState::Sent).
     Sent {
         /// The ID under which it was queued.
         sender: DeviceId,
         /// Its sequence number.
         seq: u64,
-        /// Its idempotency key, unless another process has pruned the blob since.
+        /// Its idempotency key, unless another process has pruned the blob since. A deletion erases the key too,
+        /// so only a client that has accepted the blob then still has it.
         key: Option<String>,
     },
-    /// An own blob has become [`Delivered`](crate::BlobState::Delivered) for the first time.
+    /// An own blob or deletion has become [`Delivered`](crate::BlobState::Delivered) for the first time.
     Delivered {
         /// The ID under which it was queued.
         sender: DeviceId,
         /// Its sequence number.
         seq: u64,
-        /// Its idempotency key, unless another process has pruned the blob since.
+        /// Its idempotency key, unless another process has pruned the blob since. A deletion erases the key too,
+        /// so only a client that has accepted the blob then still has it.
         key: Option<String>,
     },
     /// The relay refuses one recipient's copy of an own blob, or of an earlier one. That includes the

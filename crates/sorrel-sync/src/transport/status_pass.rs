@@ -1,8 +1,8 @@
 //! How a device whose storage has no room for its mailbox still learns what it may prune.
 //!
 //! The acknowledgments that would free space may follow the blobs that do not fit. So after a commit has
-//! failed for lack of space, the next subscription is a *status pass*: the device applies the statuses and the
-//! reports, and drops the records. It acks no cell and is never drained, so the relay pushes all of them again.
+//! failed for lack of space, the next subscription is a *status pass*: the device applies the statuses, the
+//! reports and the deletions, and drops the other records. It acks no cell and is never drained, so the relay pushes all of them again.
 //! In a group of three or more it then polls the authors, who know what the other members have received. The next
 //! pass reads the answers that do not come at once.
 //!
@@ -44,7 +44,7 @@ impl StatusPass {
         matches!(self.state, State::Running(_) | State::Polling(_))
     }
 
-    /// Returns whether a pass is running that stores no record and acks no cell.
+    /// Returns whether a pass is running that stores no blob and acks no cell.
     pub fn drops_records(self) -> bool {
         self.is_running() && !self.takes_portion
     }

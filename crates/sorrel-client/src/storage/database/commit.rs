@@ -11,7 +11,9 @@ use super::{SqliteStorage, convert_error};
 impl SqliteStorage {
     /// Commits the open transaction, or rolls it back.
     pub(super) fn commit_transaction(&self) -> Result<(), StorageError> {
-        (self.require_margin(0)).inspect_err(|_| self.roll_back_transaction())?;
+        (self.require_margin(0))
+            .and_then(|()| self.require_checkpoint_space())
+            .inspect_err(|_| self.roll_back_transaction())?;
         self.transaction_size.set(None);
         let commit = || self.connection.prepare_cached("COMMIT")?.execute(());
         let Err(error) = self.write_lock.retry_while_busy(commit) else {

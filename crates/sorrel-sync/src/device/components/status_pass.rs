@@ -8,7 +8,7 @@ use crate::roster::group::Group;
 use crate::transport::context::Context;
 
 impl Components {
-    /// Ends a pass that has read the mailbox, unless it waits for own uploads or for answers.
+    /// Ends a pass that has read the mailbox, unless it waits for own uploads, for the check of a deletion or for answers.
     pub(super) fn finish_status_pass(&mut self, context: &mut Context) -> StorageResult {
         let now = context.timers.get_now();
         if !context.status_pass.drops_records() && self.reassembly.has_joinable_fragments(context) {
@@ -18,7 +18,9 @@ impl Components {
                 return Ok(());
             }
         } else if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
-            if self.outbox.is_busy() && context.status_pass.may_await_uploads(now) {
+            if (self.outbox.is_busy() || self.has_unchecked_deletions())
+                && context.status_pass.may_await_uploads(now)
+            {
                 return Ok(());
             }
             self.pass_deleted_gaps(&group, context)?;
