@@ -8,9 +8,11 @@
 | Erase once the stream has reached the deletion. | Rejected on paper. The new blob may itself be erased, by a deletion whose own new blob is missing. |
 | Erase only without any gap before it. | Rejected on paper. An archive that began after a prune would restore every old version. |
 | Ignore the gaps that any export has passed. | The prototype, and the rule for segments of 0.4.0. It still erases if the new blob was deferred or lost on a later exporter (`notes` seed 831). |
-| **Ignore a gap only if the old blob's exporter knew it to be pruned or lost.** | Built. A segment has those numbers in an optional field. |
+| **Ignore a gap only if each exporter of the old blob knew it to be pruned or lost.** | Built. A segment has those numbers in an optional field. |
 
-The new blob was sent after the old one, so it is not in history that was pruned while the old one still had its bytes, unless the app has pruned a snapshot before exporting it.
+The new blob was sent after the old one, so it is not in history that was pruned while the old one still had its bytes, unless the app has pruned a snapshot before exporting it ([51.5](../bugs/bug-51.5-pruned-snapshot-before-archive.md)).
+
+**Wrong guess.** That one such exporter suffices. A restore itself creates a device that has the old blob and has lost the new one ([51.1](../bugs/bug-51.1-restored-group-erases-restored-notes.md)).
 
 Failing seeds of `notes`, with the rules "no version in … archive":
 

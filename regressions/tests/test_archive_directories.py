@@ -6,7 +6,8 @@ import subprocess
 import pytest
 from harness.archives import Archive, generate_key_file
 from harness.cluster import Cluster
-from harness.devices import Device, create_group, decode_blobs
+from harness.deletions import send_blob
+from harness.devices import Device, create_group, decode_blobs, sync_devices
 from harness.processes import MIB, SETUP_TIMEOUT_S, SORREL, require, run_command
 
 SENDER_COUNT = 4
@@ -150,3 +151,24 @@ def test_file_sizes_of_an_archive_do_not_count_the_senders(root, has_trigger):
 
     expected_sizes = list_file_sizes("first", 1)
     assert list_file_sizes("second", SENDER_COUNT if has_trigger else 1) == expected_sizes
+
+
+def test_cleaned_archive_of_release_0_4_0_restores(root, has_trigger, fourth_release):
+    """Bug 51.4. The guide of 0.4.0 allows the removal of the segments that precede a full export."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    archive = Archive(cluster)
+    send_blob(phone, b"note")
+    sync_devices(devices, 2)
+    archive.run_export(laptop)
+    older_paths = archive.list_segments()
+    archive.run_export(phone, "--full")
+    for path in older_paths:
+        path.unlink()
+    require(decode_blobs(archive.restore_inbox()) == [b"note"], "0.4.0 restores no note")
+
+    if has_trigger:
+        cluster.upgrade_program()
+
+    result, inbox = archive.run_restore()
+    assert decode_blobs(inbox) == [b"note"], result.stderr

@@ -6,7 +6,7 @@ import pytest
 from harness.archives import Archive
 from harness.cluster import Cluster
 from harness.deletions import send_blob
-from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
+from harness.devices import Device, Session, create_group, create_notes, decode_blobs, sync_devices
 from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, require, require_condition
 
@@ -16,9 +16,12 @@ def send_version(device, data, *replaced_ids):
     return send_blob(device, b"version " + data, "--retain", *arguments)
 
 
+def list_versions(inbox):
+    return [blob for blob in decode_blobs(inbox) if blob.startswith(b"version")]
+
+
 def assert_has_version(inbox):
-    versions = [blob for blob in decode_blobs(inbox) if blob.startswith(b"version")]
-    assert versions, [event["event"] for event in inbox]
+    assert list_versions(inbox), [event["event"] for event in inbox]
 
 
 @pytest.mark.parametrize("deletes_at_once", [False, True])
@@ -152,3 +155,62 @@ def test_deletion_enters_the_archive_once_it_is_sent(root, has_trigger):
 
     inbox = archive.restore_inbox()
     assert [event["event"] for event in inbox] == ["erased", "deletion", "blob", "lost"]
+
+
+@pytest.mark.parametrize("is_from_0_4_0", [False, True])
+def test_export_of_a_restored_group_keeps_the_restored_version(
+    root, has_trigger, fourth_release, is_from_0_4_0
+):
+    """Bug 51.1. The phone's last export has failed on a full drive. Its successor exports to that archive."""
+    cluster = (
+        Cluster(root, program=fourth_release) if is_from_0_4_0 else Cluster(root)
+    ).start_all()
+    [phone], archive = create_group(cluster, "phone"), Archive(cluster)
+    mount_volume(archive.directory, "64M")
+    first_id = send_version(phone, b"1")
+    archive.run_export(phone)
+    second_id = send_version(phone, b"2", first_id)
+    send_blob(phone, b"message")
+    phone.run_command("delete")
+    phone.send_blobs([os.urandom(MIB) for _ in range(9)])
+    send_version(phone, b"3", second_id)
+    phone.run_command("delete")
+    old_paths = set(archive.directory.iterdir())
+    fill_volume(archive.directory, 6 * MIB)
+    filler_paths = set(archive.directory.iterdir()) - old_paths
+    require(archive.run_export(phone, check=False).returncode == 1, "the export has succeeded")
+    for path in filler_paths:
+        path.unlink()
+    if is_from_0_4_0:
+        cluster.upgrade_program()
+    require(list_versions(archive.restore_inbox()) == [b"version 1"], "no version is restored")
+
+    if has_trigger:
+        archive.run_export(Device(cluster, "restored"))
+
+    assert_has_version(archive.restore_inbox())
+
+
+@pytest.mark.known_issue("51.5")
+def test_export_keeps_a_version_whose_successor_was_pruned_before_the_archive_began(
+    root, has_trigger
+):
+    """Bug 51.5."""
+    cluster = Cluster(root).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    archive = Archive(cluster)
+    first_id = send_version(laptop, b"1")
+    phone.receive_synced_inbox()
+    send_blob(phone, b"version 2", f"--replaces={first_id}")
+    sync_devices(devices, 3)
+    laptop.prune_inbox()
+    archive.run_export(laptop)
+    require(list_versions(archive.restore_inbox()) == [b"version 1"], "no version is restored")
+    send_blob(phone, b"message")
+    phone.run_command("delete")
+    laptop.receive_synced_inbox()
+
+    if has_trigger:
+        archive.run_export(laptop)
+
+    assert_has_version(archive.restore_inbox())

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from harness.archives import Archive
 from harness.cluster import Cluster
+from harness.deletions import send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
 from harness.processes import require
 
@@ -75,3 +76,46 @@ def test_full_export_says_whether_older_segments_are_needless(root, has_trigger,
     for path in older_paths if "is_complete=true" in result.stdout else []:
         path.unlink()
     assert decode_blobs(archive.restore_inbox()) == blobs
+
+
+def export_offline_note(root, names, is_offline):
+    """Returns the archive, which has both notes, and a backup that has only the first."""
+    cluster = Cluster(root).start_all()
+    devices, archive = create_group(cluster, names), Archive(cluster)
+    phone = devices[0]
+    send_blob(phone, b"before the backup")
+    sync_devices(devices, 2)
+    backup = phone.copy_directory("backup")
+    if is_offline:
+        cluster.stop_processes(*cluster.gateways)
+    phone.run_command("send", "--timeout=2s", data=b"after the backup", check=False)
+    archive.run_export(phone)
+    if is_offline:
+        cluster.start_processes(*cluster.gateways)
+    require(b"after the backup" in decode_blobs(archive.restore_inbox()), "no note is archived")
+    sync_devices([backup, *devices[1:]], 2)
+    return archive, backup
+
+
+@pytest.mark.parametrize("names", ["phone", "phone laptop"])
+def test_full_export_of_a_backup_is_incomplete_without_an_archived_note(root, has_trigger, names):
+    """Bug 51.2."""
+    archive, backup = export_offline_note(root, names, is_offline=has_trigger)
+    older_paths = archive.list_segments()
+
+    result = archive.run_export(backup, "--full")
+
+    for path in older_paths if "is_complete=true" in result.stdout else []:
+        path.unlink()
+    assert b"after the backup" in decode_blobs(archive.restore_inbox()), result.stdout
+
+
+@pytest.mark.parametrize("names", ["phone", "phone laptop"])
+def test_archive_has_both_notes_with_one_number(root, has_trigger, names):
+    archive, backup = export_offline_note(root, names, is_offline=has_trigger)
+    send_blob(backup, b"after the restore")
+
+    archive.run_export(backup)
+
+    inbox = archive.restore_inbox()
+    assert {b"after the backup", b"after the restore"} <= set(decode_blobs(inbox)), inbox

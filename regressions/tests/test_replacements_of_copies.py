@@ -211,3 +211,49 @@ def test_snapshot_of_a_restored_device_takes_no_time_per_deleted_blob(root, has_
 
     # The scan has taken 21 ms per replaced blob, and the call takes under 1 ms.
     assert get_child_cpu_s() - start_cpu_s < 8
+
+
+def test_snapshot_that_follows_the_backup_pins_the_edits_of_the_copy(root, has_trigger):
+    """Bug 51.3."""
+    phone, laptop = devices = create_group(Cluster(root).start_all(), "phone laptop")
+    send_blob(phone, b"message")
+    backup = phone.copy_directory("backup") if has_trigger else None
+    send_blob(phone, b"snapshot", "--retain")
+    sync_devices(devices, 3)
+    backup = backup or phone.copy_directory("backup")
+    send_blob(laptop, b"later message")
+    sync_devices(devices, 2)
+    sync_devices([backup, laptop], 3)
+    if has_trigger:
+        require(b"snapshot" in decode_blobs(backup.receive_synced_inbox()), "no snapshot")
+    laptop.remove_device(phone.get_id(), "--force")
+    send_blob(backup, b"edit")
+    prune_devices([backup, laptop])
+
+    tablet = laptop.add_device("tablet")
+    sync_devices([tablet, laptop, backup], 3)
+
+    inbox = tablet.receive_synced_inbox()
+    assert {b"snapshot", b"edit"} <= set(decode_blobs(inbox)), inbox
+
+
+@pytest.mark.known_issue("51.6")
+def test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup(
+    root, has_trigger, fourth_release
+):
+    """Bug 51.6."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    first_id = send_blob(phone, b"version 1", "--retain")
+    backup = phone.copy_directory("backup")
+    arguments = ["--retain", "--key=edit-2", f"--replaces={first_id}"]
+    send_blob(phone, b"version 2", *arguments)
+    sync_devices(devices, 2)
+    if has_trigger:
+        cluster.upgrade_program()
+
+    sync_devices([backup, laptop], 3)
+    send_blob(backup, b"version 2", *arguments)
+
+    inbox = laptop.receive_synced_inbox()
+    assert decode_blobs(inbox).count(b"version 2") == 1, inbox

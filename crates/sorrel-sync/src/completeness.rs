@@ -37,6 +37,8 @@ use crate::transport::request::Requests;
 #[derive(Default)]
 pub(crate) struct Completeness {
     stored: Cached<StoredCompleteness, Tagged>,
+    /// The storage's instance ID has changed, even if no token has shown a restore.
+    pub was_copied: Cached<bool>,
     /// The read for [`CopyState::EntryUnverified`], and the value that it expects.
     entry_read: Option<(Requests, SlotValue)>,
 }
@@ -71,6 +73,7 @@ impl Completeness {
         database: &mut Database,
         direction: Direction,
     ) -> StorageResult {
+        (self.was_copied).transfer_state(database, Singleton::WasCopied, direction)?;
         self.stored
             .transfer_state(database, Singleton::Completeness, direction)
     }

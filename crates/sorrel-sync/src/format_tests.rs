@@ -122,6 +122,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         AnswerAttachments,
         SkippedCopies,
         AdderWait,
+        WasCopied,
     ]
 };
 
@@ -215,7 +216,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
-        Singleton::DuePublication | Singleton::UnfinishedRestore => {
+        Singleton::DuePublication | Singleton::WasCopied | Singleton::UnfinishedRestore => {
             Fixtures::assert_samples::<bool>
         }
         Singleton::InitialSyncs => Fixtures::assert_samples::<v3::peers::InitialSyncs>,

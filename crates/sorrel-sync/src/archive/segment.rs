@@ -133,6 +133,13 @@ impl ArchiveCursor {
         self.open(key).is_ok()
     }
 
+    /// Like [`Self::get_segment_name`], if it is [readable](Self::is_readable) and a restore must have that
+    /// segment. The guide of release 0.4.0 has let users remove the segment of a cursor.
+    pub fn get_required_segment_name(&self, key: &ArchiveKey) -> Option<String> {
+        // That release has not written the field.
+        (self.open(key).ok()?.unsent_ids).and_then(|_| self.get_segment_name())
+    }
+
     pub(super) fn get_segment_id(&self) -> Option<SegmentId> {
         self.0.get(1..)?.first_chunk().copied()
     }

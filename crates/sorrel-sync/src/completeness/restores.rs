@@ -80,6 +80,7 @@ impl Completeness {
         {
             return false;
         }
+        *self.was_copied = true;
         if tokens == TokenHistory::NewFounder {
             self.handle_untraceable_copy();
             return false;

@@ -155,7 +155,7 @@ impl<S: Storage> Device<S> {
                 _ => received_seqs[&id],
             };
             let (max_bytes, database) = (max_bytes.max(1), &mut context.database);
-            let mut step = history.prune(through, get_prunable_seq, max_bytes, database)?;
+            let mut step = history.prune(through, get_prunable_seq, max_bytes, roster, database)?;
             let max_count = max_bytes.div_ceil(PRUNED_ENTRY_BYTES);
             step.is_finished = step.is_finished
                 && history.pack_old_records(max_count, database)?

@@ -1,7 +1,8 @@
 //! A retained blob that is not deleted *pins* its sender's later blobs, which no device then prunes.
 //!
 //! On one branch, pruning just stops before it. The later blobs can also be on another branch: after a fork, after
-//! a deferred or lost range, or under the new ID of a copy.
+//! a deferred or lost range, or under the new ID of a copy. A copy continues all blobs of its original, since
+//! its app also reads those from after the backup.
 
 use std::collections::BTreeSet;
 
@@ -9,33 +10,30 @@ use super::{BranchId, History};
 use crate::base::database::Database;
 use crate::base::record::RecordKind;
 use crate::base::storage::StorageResult;
+use crate::roster::Roster;
 
 impl History {
     /// Returns whether a blob of another branch pins all records of the branch `id`.
     pub(super) fn is_pinned(
         &mut self,
         id: BranchId,
+        roster: &Roster,
         database: &mut Database,
     ) -> StorageResult<bool> {
-        let (mut visited, mut pending) =
-            (BTreeSet::new(), self.list_earlier_branches(id, database)?);
+        let (mut visited, mut pending) = (BTreeSet::new(), self.list_earlier_branches(id, roster));
         while let Some((id, last_seq)) = pending.pop() {
             if visited.insert((id, last_seq)) {
                 if self.has_retained_blob(id, last_seq, database)? {
                     return Ok(true);
                 }
-                pending.extend(self.list_earlier_branches(id, database)?);
+                pending.extend(self.list_earlier_branches(id, roster));
             }
         }
         Ok(false)
     }
 
     /// Lists the branches that the branch `id` may continue, each with the last number that precedes it.
-    fn list_earlier_branches(
-        &self,
-        id: BranchId,
-        database: &mut Database,
-    ) -> StorageResult<Vec<(BranchId, u64)>> {
+    fn list_earlier_branches(&self, id: BranchId, roster: &Roster) -> Vec<(BranchId, u64)> {
         let stream = self.get_stream_of(id);
         let (branch, mut earlier) = (&stream.branches[id.index], Vec::new());
         for (other_id, other) in stream.iterate_branches() {
@@ -45,13 +43,23 @@ impl History {
                 });
             earlier.extend(is_earlier.then_some((other_id, branch.base.seq)));
         }
-        for (first, last) in self.iterate_predecessors() {
-            if first.author == id.author {
-                let other_id = self.locate_record(last, database)?;
-                earlier.extend(other_id.map(|other_id| (other_id, last.position.seq)));
-            }
+        // The roster of a later member lacks the former ones.
+        let is_earlier_id = |author| {
+            let mut links = self.iterate_predecessors();
+            author != id.author && roster.may_have_signed_as(id.author, author)
+                || links.any(|(first, last)| first.author == id.author && last.author == author)
+        };
+        for stream in self
+            .iterate_streams()
+            .filter(|stream| is_earlier_id(stream.author))
+        {
+            earlier.extend(
+                stream
+                    .iterate_branches()
+                    .map(|(id, branch)| (id, branch.head.seq)),
+            );
         }
-        Ok(earlier)
+        earlier
     }
 
     /// Returns whether a record of the branch `id` through `last_seq` is retained and not deleted.

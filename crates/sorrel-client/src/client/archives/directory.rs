@@ -19,7 +19,7 @@ impl Archive {
         let (directory, archive_key) = (directory.as_ref().to_owned(), key.derive_archive_key());
         let mut segment_names = list_file_names(&directory, SEGMENT_EXTENSION)?;
         for cursor in read_archive_cursors(&directory)?.into_values().flatten() {
-            let name = (cursor.get_segment_name()).filter(|_| cursor.is_readable(&archive_key));
+            let name = cursor.get_required_segment_name(&archive_key);
             segment_names.extend(name.filter(|name| !segment_names.contains(name)));
         }
         Ok(Self {
