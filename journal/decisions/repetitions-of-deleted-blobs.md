@@ -22,6 +22,8 @@ F is the first blob, D its deletion, and R the repetition.
 | R overtakes D, and the app reads later. | R's entry is a `Duplicate` from D's arrival on. Without this, a new device showed R in 3 of 6 runs: D waits one round trip for its check. |
 | R's sender lacks D, and an app reads R before D arrives. | No fix. R counts as a send that is concurrent with the deletion. |
 
+The second rule has two exceptions, which then fall under the last two. A sender that recovers from relay data loss signs no deletion, because R would wait for dormant members behind it. A *replacement* is not signed again, because a restore could then erase F without its new version; R is then an old version, which the next snapshot replaces. The argument below does not cover those two.
+
 **Why the last case has no fix.** The original sends F while it is offline, and its clone sends R. A tablet gets R, and its app reads it. The original then uploads F and D.
 
 - *No wait helps.* Until then, the tablet's execution equals one in which the original is destroyed and F never existed. There R is a `sent` blob, which the app must get. Only the original knows of F, so a wait would be for a dormant member, and would hold back every keyed blob of each restored phone.

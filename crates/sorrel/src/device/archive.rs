@@ -17,6 +17,9 @@ use super::arguments::{CreateArguments, DirectoryArguments, read_key_file};
 use super::membership::{self, initialize_device};
 use crate::output::{print_line, print_note};
 
+/// No more of `--key-file` is read, because a mistaken path may have no end.
+const MAX_KEY_FILE_BYTES: usize = 8192;
+
 /// For the sync with which `export --full` learns whether the device lacks blobs.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -189,7 +192,7 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 }
 
 fn read_key<T: FromStr<Err = ArchiveError>>(path: &Path) -> anyhow::Result<T> {
-    let read = || -> anyhow::Result<T> { Ok(read_key_file(path)?.parse()?) };
+    let read = || -> anyhow::Result<T> { Ok(read_key_file(path, MAX_KEY_FILE_BYTES)?.parse()?) };
     read().with_context(|| format!("cannot use {path:?}"))
 }
 

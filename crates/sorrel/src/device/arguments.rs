@@ -22,8 +22,8 @@ use super::push::SetPushArguments;
 use crate::json::FormatArguments;
 use crate::output::print_note;
 
-/// No more of a key's file is read, because a mistaken path may have no end.
-const MAX_KEY_FILE_BYTES: usize = 16384;
+/// No more of `--storage-key-file` is read, because a mistaken path may have no end.
+const MAX_KEY_FILE_BYTES: usize = 1024;
 
 /// The subcommands of `sorrel device`.
 #[derive(Debug, Subcommand)]
@@ -345,16 +345,16 @@ pub fn parse_relay_url(text: &str) -> anyhow::Result<RelayUrl> {
     text.parse().context("--relay is not a relay URL")
 }
 
-/// Returns the text of a key's file. The `>` of Windows PowerShell writes UTF-16.
-pub fn read_key_file(path: &Path) -> std::io::Result<Zeroizing<String>> {
-    let mut content = Zeroizing::new(Vec::with_capacity(MAX_KEY_FILE_BYTES));
-    (File::open(path)?.take(MAX_KEY_FILE_BYTES as u64)).read_to_end(&mut content)?;
+/// Returns the text in the first `max_bytes` of a key's file. The `>` of Windows PowerShell writes UTF-16.
+pub fn read_key_file(path: &Path, max_bytes: usize) -> std::io::Result<Zeroizing<String>> {
+    let mut content = Zeroizing::new(Vec::with_capacity(max_bytes));
+    (File::open(path)?.take(max_bytes as u64)).read_to_end(&mut content)?;
     let (text, ..) = encoding_rs::UTF_8.decode(&content);
     Ok(Zeroizing::new(text.into_owned()))
 }
 
 fn read_storage_key(path: &Path) -> anyhow::Result<StorageKey> {
-    let text = read_key_file(path)?;
+    let text = read_key_file(path, MAX_KEY_FILE_BYTES)?;
     let digits = text.trim();
     let key = data_encoding::HEXLOWER_PERMISSIVE.decode(digits.as_bytes());
     let key = Zeroizing::new(key.unwrap_or_default());
