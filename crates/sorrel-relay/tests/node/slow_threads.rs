@@ -159,7 +159,12 @@ fn peer_drops_the_steps_of_subscriptions_that_have_ended() {
     assert_eq!(cluster.get_status(2).queues.waiting_pull_count, 0);
 }
 
-/// The filter leaves node 2 only the lists of missed changes.
+fn is_mailbox_comparison(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::SyncRequest(request)
+        if matches!(request.query, SyncQuery::Changes(_) | SyncQuery::Cells(..)))
+}
+
+/// The filters leave node 2 only the lists of missed changes.
 #[test]
 fn failed_pull_destroys_no_missed_change() {
     let mut cluster = Cluster::start_three();
@@ -168,8 +173,14 @@ fn failed_pull_destroys_no_missed_change() {
     cluster.store_in_mailboxes(0, 1..500);
     cluster.start_node(2, store);
     let filters: [fn(&PeerMessage) -> bool; 2] = [
-        |message| matches!(message, PeerMessage::SyncResponse(response) if matches!(response.answer, SyncAnswer::Missed(_))),
-        |message| matches!(message, PeerMessage::SyncResponse(response) if matches!(response.answer, SyncAnswer::Exchanged { .. })),
+        |message| {
+            is_mailbox_comparison(message)
+                || matches!(message, PeerMessage::SyncResponse(response) if matches!(response.answer, SyncAnswer::Missed(_)))
+        },
+        |message| {
+            is_mailbox_comparison(message)
+                || matches!(message, PeerMessage::SyncResponse(response) if matches!(response.answer, SyncAnswer::Exchanged { .. }))
+        },
     ];
     for filter in filters {
         cluster.drop_filter = filter;
@@ -181,6 +192,6 @@ fn failed_pull_destroys_no_missed_change() {
         "{counters:?}"
     );
 
-    cluster.drop_filter = |message| matches!(message, PeerMessage::SyncRequest(request) if matches!(request.query, SyncQuery::Changes(_) | SyncQuery::Cells(..)));
+    cluster.drop_filter = is_mailbox_comparison;
     cluster.wait_until(has_caught_up);
 }
