@@ -119,3 +119,24 @@ def test_archive_has_both_notes_with_one_number(root, has_trigger, names):
 
     inbox = archive.restore_inbox()
     assert {b"after the backup", b"after the restore"} <= set(decode_blobs(inbox)), inbox
+
+
+@pytest.mark.known_issue("40.4")
+def test_gap_on_another_branch_restores_no_replaced_version(root, has_trigger):
+    """The original exports an unsent deletion's gap, and its backup then uses that number."""
+    cluster = Cluster(root).start_all()
+    (phone, _), archive = create_group(cluster, "phone laptop"), Archive(cluster)
+    first_id, message_id = send_blob(phone, b"version 1", "--retain"), send_blob(phone, b"message")
+    backup = phone.copy_directory("backup")
+    cluster.stop_processes(*cluster.gateways)
+    if has_trigger:
+        phone.run_command("delete", "--timeout=1s", message_id, check=False)
+    phone.run_command("send", "--timeout=1s", data=b"later", check=False)
+    archive.run_export(phone)
+    cluster.start_processes(*cluster.gateways)
+    send_blob(backup, b"version 2", "--retain", f"--replaces={first_id}")
+    backup.run_command("delete", "--timeout=240s")
+
+    archive.run_export(backup)
+
+    assert b"version 1" not in decode_blobs(archive.restore_inbox())

@@ -123,6 +123,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         SkippedCopies,
         AdderWait,
         WasCopied,
+        UnreportedDeletions,
     ]
 };
 
@@ -246,6 +247,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<Option<u64>>
         }
         Singleton::RelayKey => Fixtures::assert_samples::<Option<StoredRelayKey>>,
+        Singleton::UnreportedDeletions => Fixtures::assert_samples::<BTreeSet<RecordId>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::Deferrals => Fixtures::assert_samples::<ByDevice<history::Deferral>>,
         Singleton::Keys => Fixtures::assert_samples::<history::StoredKeys>,

@@ -244,6 +244,16 @@ fn key_from_before_the_first_drain_of_a_new_directory_is_recognized() {
 /// Otherwise it would report that deletion as lost, and the other members would keep the blob.
 #[test]
 fn attached_deletion_enters_its_stream_once_a_member_names_it() {
+    assert_attached_deletion_has_entry(true);
+}
+
+/// Bug 40.5.
+#[test]
+fn deletion_outside_every_gap_gets_an_inbox_entry() {
+    assert_attached_deletion_has_entry(false);
+}
+
+fn assert_attached_deletion_has_entry(is_named: bool) {
     let mut relay = TestRelay::default();
     let [mut sender, mut peer] = create_pair(&mut relay);
     let id = sender.device.send(None, "blob".into()).unwrap().id;
@@ -260,13 +270,17 @@ fn attached_deletion_enters_its_stream_once_a_member_names_it() {
 
     let result = peer.device.transact(|components, context| {
         let history = &mut components.history;
-        history.record_claim(deletion.0.id, id.author, true, &mut context.database)?;
+        if is_named {
+            history.record_claim(deletion.0.id, id.author, true, &mut context.database)?;
+        }
         Ok(history.store_records(vec![deletion], &components.roster, context)?)
     });
     result.unwrap();
     peer.device.request_sync();
     relay.run_devices(&mut [&mut peer]);
 
+    let stream = peer.device.components.history.get_stream(id.author);
+    assert_eq!(stream.unwrap().get_highest_seq(), 1 + u64::from(is_named));
     let last_entry = peer.list_inbox().pop();
     assert!(matches!(
         last_entry,

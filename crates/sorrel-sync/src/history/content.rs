@@ -80,7 +80,7 @@ pub enum InboxContent {
     },
     /// The app of a member, or of this device, has deleted or replaced blobs. This device has erased them.
     ///
-    /// It takes a number of its sender. One in a deferred or lost range can come out of order, and then once more.
+    /// It takes a number of its sender. It can come out of order, and then once more.
     Deletion {
         /// The device that deleted them.
         sender: DeviceId,

@@ -1,0 +1,11 @@
+# 40.4 A gap on another branch makes a restore keep replaced versions
+
+**Found by** `notes` seeds 41001691, 41001837 and 41002030. The fix of 30.1 has caused it.
+
+**Symptom.** The archive has the new version and its replacement, and the restore shows the old version too, with a `Lost` entry.
+
+**Cause.** The restore decides by sequence numbers whether a gap precedes a replacement. After a restored backup has forked the stream, the gap may be on the other branch.
+
+**Fix.** Open. The restore would have to follow each replacement's parents in a stream with copies. The error is on the side that loses nothing.
+
+**Test.** `test_gap_on_another_branch_restores_no_replaced_version`, an expected failure.
