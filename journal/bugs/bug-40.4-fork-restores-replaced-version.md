@@ -1,6 +1,6 @@
 # 40.4 A gap on another branch makes a restore keep replaced versions
 
-**Found by** `notes` seeds 41001691, 41001837 and 41002030. The fix of 30.1 has caused it.
+**Found by** `notes` seeds 41001691, 41001837 and 41002030. Seed 41003123 has the same symptom, and was not traced. The fix of 30.1 has caused it.
 
 **Symptom.** The archive has the new version and its replacement, and the restore shows the old version too, with a `Lost` entry.
 
