@@ -1,5 +1,5 @@
 # The image of a node, a gateway, the notifier and the `sorrel cluster` commands. From the repository's root:
-#   docker build --file deploy/Dockerfile --tag sorrel:0.4.0 .
+#   docker build --file deploy/Dockerfile --tag sorrel:0.5.0 .
 # It passes hadolint, but has not been built: the project's CI has no container engine.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

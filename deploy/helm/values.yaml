@@ -1,5 +1,5 @@
 # docs/containers.md has the steps. Process NAME, such as node-0, reads the Secret RELEASE-NAME.
-image: sorrel:0.4.0
+image: sorrel:0.5.0
 
 # The zone of each node, as given to `sorrel cluster create`. Set a removed node to null.
 nodes:
