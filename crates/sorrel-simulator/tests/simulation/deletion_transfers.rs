@@ -187,3 +187,30 @@ fn handover_signs_the_deletion_of_the_blobs_that_wait_as_replaced() {
     simulation.run_for(MINUTE);
     assert_eq!(simulation.list_read_blobs(new_device), [snapshot]);
 }
+
+/// The copy has all deletions of its adder, but cannot check them until its original is removed.
+#[test]
+fn backup_of_a_new_device_names_its_original_after_relay_data_loss() {
+    let mut simulation = Simulation::from_seed(5);
+    let [phone] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 2);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    let tablet = simulation.add_dormant_device(phone);
+    let backup = simulation.take_closed_backup(tablet);
+    simulation.destroy(tablet);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+
+    let copy = simulation.restore_backup(&backup);
+    simulation.set_presences(&[phone, copy], Presence::Online);
+    simulation.run_for(MINUTE);
+
+    let state = simulation.get_sync_state(copy);
+    let original_id = simulation.get_device_id(copy);
+    assert!(
+        matches!(&state, SyncState::Waiting { silent_members, .. } if silent_members.contains(&original_id)),
+        "{state:?}"
+    );
+    simulation.run_until_converged_with_removals();
+    assert_eq!(simulation.list_read_blobs(copy), blobs[1..]);
+}

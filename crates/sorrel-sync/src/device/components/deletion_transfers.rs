@@ -63,6 +63,12 @@ impl Components {
         (self.roster.is_member(adder_id) && !self.repair.is_abandoned(adder_id)).then_some(adder_id)
     }
 
+    /// Returns the awaited adder, unless its push is complete and waits only for the proof of the epoch.
+    pub(super) fn find_silent_adder(&self) -> Option<DeviceId> {
+        let is_blocked = self.has_push_state(PushState::Confirmed) && self.has_blocked_deletions();
+        self.find_awaited_adder().filter(|_| !is_blocked)
+    }
+
     /// Returns whether the status is missing that has the public identities for the adder's deletions.
     pub(super) fn awaits_adder_status(&self) -> bool {
         self.find_awaited_adder().is_some() && self.has_push_state(PushState::Unknown)

@@ -96,7 +96,7 @@ impl Components {
                 || completeness.awaits_confirmation(id)
                 || self.reassembly.head_requests.has_gap(id)
         }));
-        silent_ids.extend(self.find_awaited_adder());
+        silent_ids.extend(self.find_silent_adder());
         let is_awaited = |&id: &DeviceId| !self.repair.is_abandoned(id);
         silent_ids.retain(is_awaited);
         if silent_ids.is_empty() {
