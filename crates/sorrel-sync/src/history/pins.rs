@@ -4,7 +4,7 @@
 //! a deferred or lost range, or under the new ID of a copy. A copy continues all blobs of its original, since
 //! its app also reads those from after the backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{BranchId, History};
 use crate::base::database::Database;
@@ -13,23 +13,31 @@ use crate::base::storage::StorageResult;
 use crate::roster::Roster;
 
 impl History {
-    /// Returns whether a blob of another branch pins all records of the branch `id`.
-    pub(super) fn is_pinned(
+    /// Lists the branches whose records are all pinned by a blob of another branch. It reads each branch once.
+    pub(super) fn list_pinned_branches(
         &mut self,
-        id: BranchId,
         roster: &Roster,
         database: &mut Database,
-    ) -> StorageResult<bool> {
-        let (mut visited, mut pending) = (BTreeSet::new(), self.list_earlier_branches(id, roster));
-        while let Some((id, last_seq)) = pending.pop() {
-            if visited.insert((id, last_seq)) {
-                if self.has_retained_blob(id, last_seq, database)? {
-                    return Ok(true);
-                }
-                pending.extend(self.list_earlier_branches(id, roster));
+    ) -> StorageResult<BTreeSet<BranchId>> {
+        let mut later_branches = BTreeMap::<_, Vec<_>>::new();
+        for (id, _) in self.iterate_branches() {
+            for (earlier_id, last_seq) in self.list_earlier_branches(id, roster) {
+                (later_branches.entry(earlier_id).or_default()).push((id, last_seq));
             }
         }
-        Ok(false)
+        let (mut pinned_ids, mut pending) = (BTreeSet::new(), Vec::new());
+        for (&id, later) in &later_branches {
+            let max_seq = later.iter().fold(0, |max_seq, &(_, seq)| max_seq.max(seq));
+            if let Some(seq) = self.find_retained_seq(id, max_seq, database)? {
+                pending.extend(later.iter().filter(|&&(_, last_seq)| seq <= last_seq));
+            }
+        }
+        while let Some(&(id, _)) = pending.pop() {
+            if pinned_ids.insert(id) {
+                pending.extend(later_branches.get(&id).into_iter().flatten());
+            }
+        }
+        Ok(pinned_ids)
     }
 
     /// Lists the branches that the branch `id` may continue, each with the last number that precedes it.
@@ -62,23 +70,23 @@ impl History {
         earlier
     }
 
-    /// Returns whether a record of the branch `id` through `last_seq` is retained and not deleted.
-    fn has_retained_blob(
+    /// Returns the first number of the branch `id` through `last_seq` whose record is retained and not deleted.
+    fn find_retained_seq(
         &mut self,
         id: BranchId,
         last_seq: u64,
         database: &mut Database,
-    ) -> StorageResult<bool> {
+    ) -> StorageResult<Option<u64>> {
         let stream = &*self.streams[&id.author];
         let unretained_seq = self.unretained_seqs.entry(id).or_default();
         let after_seq = stream.branches[id.index].pruned_seq.max(*unretained_seq);
         let mut reader = stream.read_branch(id.index, after_seq, last_seq);
         while let Some(record) = reader.read_next(stream, database)? {
             if record.header.get_kind() == RecordKind::Retained && !record.is_erased() {
-                return Ok(true);
+                return Ok(Some(record.id.position.seq));
             }
             *unretained_seq = record.id.position.seq;
         }
-        Ok(false)
+        Ok(None)
     }
 }
