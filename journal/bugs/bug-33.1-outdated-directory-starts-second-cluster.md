@@ -6,7 +6,7 @@
 
 **Cause.** The nodes refused to start a group, but took any operator's request for the knowledge that they lacked. An outdated directory lacks it too.
 
-**Fix.** Where most nodes have never served, both commands refuse. The exception is the directory that `create` wrote, until it has seen the cluster formed: no copy has its marker.
+**Fix.** Where most nodes have never served, both commands refuse. The exception is the directory that `create` wrote, until it has seen the cluster formed: no copy has its marker. For snapshots, see [55.1](bug-55.1-volume-snapshot-starts-a-second-cluster.md).
 
 | Option for the other directories | Result |
 |---|---|

@@ -221,7 +221,7 @@ pub struct NodeListArgument {
     /// State that no node runs that DIR does not list
     ///
     /// It is required if most nodes have never served, except in the very directory that `create`
-    /// wrote, for its first `form`. A false statement starts a second cluster.
+    /// wrote, for its first `form` within an hour. A false statement starts a second cluster.
     #[arg(long = "no-other-nodes")]
     pub(super) has_no_other_nodes: bool,
 }

@@ -2,10 +2,12 @@
 //!
 //! The nodes cannot tell a new cluster from a redeployment of its founders, and neither can a copy of
 //! the operator's directory. The one that `create` wrote has a marker until it has seen the cluster
-//! formed, which no copy can use. Any other needs the operator's statement that no other node runs.
+//! formed, which no copy can use. Any other needs the operator's statement that no other node runs, and
+//! so does that one after [`MARKER_LIFETIME`], because its volume may have returned to a snapshot.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -39,12 +41,12 @@ impl Layout {
     }
 
     pub fn build_forming_operator(&self, has_no_other_nodes: bool) -> Result<Operator> {
-        let may_lack_nodes = !has_no_other_nodes && !self.is_unformed();
+        let may_lack_nodes = !has_no_other_nodes && !self.is_new();
         Ok(self.build_operator()?.set_may_lack_nodes(may_lack_nodes))
     }
 
     pub fn mark_as_new(&self) -> io::Result<()> {
-        write_file_atomically(&self.get_marker_file(), self.read_change_time()?)
+        write_file_atomically(&self.get_marker_file(), self.read_file_identity()?)
     }
 
     pub fn mark_as_formed(&self) {
@@ -69,15 +71,17 @@ impl Layout {
     /// The same at any age.
     fn is_unformed(&self) -> bool {
         let marker = std::fs::read_to_string(self.get_marker_file());
-        marker.is_ok_and(|marker| self.read_change_time().is_ok_and(|time| time == marker))
+        marker.is_ok_and(|marker| self.read_file_identity().is_ok_and(|text| text == marker))
     }
 
     fn get_marker_file(&self) -> PathBuf {
         self.get_operator_directory().join(MARKER_FILE_NAME)
     }
 
-    /// Returns the ctime of a file that no command rewrites.
-    fn read_change_time(&self) -> io::Result<String> {
-        sorrel_control::read_change_time(&self.get_operator_directory().join(TLS_FILE_NAME))
+    /// Returns the ctime and the device of a file that no command rewrites. A snapshot keeps the ctime.
+    fn read_file_identity(&self) -> io::Result<String> {
+        let path = self.get_operator_directory().join(TLS_FILE_NAME);
+        let change_time = sorrel_control::read_change_time(&path)?;
+        Ok(format!("{change_time} {}", path.metadata()?.dev()))
     }
 }
