@@ -6,7 +6,7 @@
 
 **Cause.** A listed hash was indexed only when its stub was built, which is later or never. The repetition can also overtake the deletion.
 
-**Fix.** A deletion indexes its hashes at once. A sender that knows the deletion signs it again before the repetition. A repetition that has overtaken it is a `Duplicate` in later reads. What remains [has no fix](../decisions/repetitions-of-deleted-blobs.md): an app has read a repetition whose sender lacked the deletion.
+**Fix.** A deletion indexes its hashes at once. A sender that knows the deletion signs it again before the repetition. A repetition that has overtaken it is a `Duplicate` in later reads. What remains [is open](../decisions/repetitions-of-deleted-blobs.md): an app has read a repetition whose sender lacked the deletion.
 
 **Cost.** A keyed send of a directory with copies hashes its blob twice. A repetition of a deleted blob adds one record.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Open. No blob is lost by it, and the device does not wait.
 
-**Test.** None but those seeds, whose schedules change with the protocol.
+**Test.** `forked_stream_has_one_loss_report_per_number` runs the first seed, and is expected to fail.

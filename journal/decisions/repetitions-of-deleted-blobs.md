@@ -20,14 +20,20 @@ F is the first blob, D its deletion, and R the repetition.
 | A device has D before R. | D indexes the hash of F, so R is a `Duplicate`. |
 | R's sender has D. | It signs D again before R, so the order of its stream gives the first case. Recipients of 0.4.0 accept that record. A mark in R's trailer would be malformed for them. |
 | R overtakes D, and the app reads later. | R's entry is a `Duplicate` from D's arrival on. Without this, a new device showed R in 3 of 6 runs: D waits one round trip for its check. |
-| R's sender lacks D, and an app reads R before D arrives. | No fix. R counts as a send that is concurrent with the deletion. |
+| R's sender lacks D, and an app reads R before D arrives. | Open. R counts as a send that is concurrent with the deletion. |
 
 The second rule has two exceptions, which then fall under the last two. A sender that recovers from relay data loss signs no deletion, because R would wait for dormant members behind it. A *replacement* is not signed again, because a restore could then erase F without its new version; R is then an old version, which the next snapshot replaces. The argument below does not cover those two.
 
-**Why the last case has no fix.** The original sends F while it is offline, and its clone sends R. A tablet gets R, and its app reads it. The original then uploads F and D.
+**The argument that the last case has no fix.** The original sends F while it is offline, and its clone sends R. A tablet gets R, and its app reads it. The original then uploads F and D.
 
 - *No wait helps.* Until then, the tablet's execution equals one in which the original is destroyed and F never existed. There R is a `sent` blob, which the app must get. Only the original knows of F, so a wait would be for a dormant member, and would hold back every keyed blob of each restored phone.
 - *No retraction helps.* Take two apps with the same calls and bytes. In one, keys name a change, so R is a retry and should vanish. In the other, keys are a counter that the restore has reset, so R is a second "ok", which the guide tells it to keep. Every device stores and receives the same in both. Erasing R loses a message that nobody has deleted.
 - *One more stored fact* would have to be the app's kind of keys, which is a new option and no fix.
 
 So R stays, which loses nothing. The app knows its keys, and the guide tells it to delete a `Duplicate` of a deleted blob. That deletion reaches the tablet. The simulator excuses a difference only for such an R.
+
+**An independent check has refuted this argument in part.** Only the first display of R, before D arrives, is undecidable.
+
+- The third rule fails if F arrives between R and D ([55.2](../bugs/bug-55.2-repetition-before-the-first-blob-stays.md)). The oracle's `is_concurrent_repetition` excuses that too.
+- The argument omits telling the app. An appended entry that reclassifies R as a `Duplicate` is right for both kinds of keys. It was not built.
+- The guide's workaround needs an app that reads a `Duplicate`. If F arrives only as `Erased`, none may.

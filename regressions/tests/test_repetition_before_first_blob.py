@@ -1,0 +1,37 @@
+"""An app that reads after a deletion has arrived gets no repetition of the deleted blob."""
+
+import pytest
+from harness.cluster import Cluster
+from harness.deletions import send_blob
+from harness.devices import Session, create_group, decode_blobs, select_events, sync_devices
+from harness.processes import require_condition
+
+
+@pytest.mark.known_issue("55.2")
+def test_repetition_that_overtakes_the_first_blob_is_not_shown(root, has_trigger):
+    """The trigger is that the tablet applies the repetition before the first blob."""
+    cluster = Cluster(root).start_all()
+    phone, tablet = create_group(cluster, "phone tablet")
+    backup = phone.copy_directory("backup")
+    # This blob makes the backup take a new ID.
+    send_blob(phone, b"earlier")
+    with Session(tablet):
+        backup.receive_synced_inbox()
+    cluster.stop_processes(*cluster.gateways)
+    with Session(phone) as session:
+        key = session.send_blob(b"message")
+        session.require_event("queued", key=key)
+    first_id = session.list_events("queued", key=key)[0]["id"]
+    cluster.start_processes(*cluster.gateways)
+    cluster.wait_until_healthy()
+    for sender in (backup, phone) if has_trigger else (phone, backup):
+        send_blob(sender, b"message", f"--key={key}")
+        tablet.receive_synced_inbox()
+
+    phone.run_command("delete", first_id)
+    sync_devices([phone, tablet])
+
+    require_condition(
+        lambda: select_events(tablet.receive_synced_inbox(), "deletion"), "no deletion arrives"
+    )
+    assert decode_blobs(tablet.receive_synced_inbox()) == [b"earlier"]

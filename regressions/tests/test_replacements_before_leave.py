@@ -1,0 +1,26 @@
+"""An unforced `leave` discards no deletion of a replaced blob."""
+
+import pytest
+from harness.cluster import Cluster
+from harness.deletions import send_blob
+from harness.devices import Session, create_group, decode_blobs, sync_devices
+from harness.processes import SETUP_TIMEOUT_S, require
+
+TIMEOUT_OPTION = f"--timeout={SETUP_TIMEOUT_S}s"
+
+
+@pytest.mark.known_issue("54.4")
+def test_leave_signs_the_batched_replacements(root, has_trigger):
+    phone, tablet = devices = create_group(Cluster(root).start_all(), "phone tablet")
+    blob_id = send_blob(phone, b"version 1", "--retain")
+    send_blob(phone, b"version 2", "--retain", "--replaces", blob_id)
+    sync_devices(devices, 2)
+
+    with Session(tablet):
+        if not has_trigger:
+            phone.run_command("handover", TIMEOUT_OPTION)
+        result = phone.run_command("leave", TIMEOUT_OPTION, check=False)
+
+    blobs = decode_blobs(tablet.receive_synced_inbox())
+    require(b"version 2" in blobs, "the tablet lacks the replacement")
+    assert result.returncode != 0 or b"version 1" not in blobs
