@@ -149,6 +149,7 @@ def test_deletion_enters_the_archive_once_it_is_sent(root, has_trigger):
     if has_trigger:
         archive.run_export(phone)
     cluster.start_processes(*cluster.gateways)
+    cluster.wait_until_healthy()
     phone.run_command("delete", "--timeout=240s")
 
     archive.run_export(phone)

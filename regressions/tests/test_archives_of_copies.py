@@ -92,6 +92,7 @@ def export_offline_note(root, names, is_offline):
     archive.run_export(phone)
     if is_offline:
         cluster.start_processes(*cluster.gateways)
+        cluster.wait_until_healthy()
     require(b"after the backup" in decode_blobs(archive.restore_inbox()), "no note is archived")
     sync_devices([backup, *devices[1:]], 2)
     return archive, backup
@@ -134,6 +135,7 @@ def test_gap_on_another_branch_restores_no_replaced_version(root, has_trigger):
     phone.run_command("send", "--timeout=1s", data=b"later", check=False)
     archive.run_export(phone)
     cluster.start_processes(*cluster.gateways)
+    cluster.wait_until_healthy()
     send_blob(backup, b"version 2", "--retain", f"--replaces={first_id}")
     backup.run_command("delete", "--timeout=240s")
 

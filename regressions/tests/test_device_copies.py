@@ -76,7 +76,9 @@ def checkpoint_log(database_path):
         connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
+@pytest.mark.known_issue("40.9", is_intermittent=True)
 def test_copy_with_pages_of_two_commits_is_refused(root, has_trigger, platform):
+    """The refusal is required. The known issue is that its error can be a failed read."""
     phone, laptop = start_pair(root, "phone laptop", platform)
     notes, versions, entry_lists = create_notes(61), [], []
     for part in (notes[:60], notes[60:]):
@@ -93,10 +95,15 @@ def test_copy_with_pages_of_two_commits_is_refused(root, has_trigger, platform):
 
     require(len(offsets) > 4, f"{offsets=}")
 
+    errors = {}
     for offset in offsets[1:] if has_trigger else [0]:
         find_database(phone).write_bytes(old_bytes[:offset] + new_bytes[offset:])
-        is_whole = read_entries(find_database(phone)) in entry_lists
-        assert is_whole or "corrupt" in phone.run_command("status", check=False).stderr, offset
+        if read_entries(find_database(phone)) not in entry_lists:
+            errors[offset] = phone.run_command("status", check=False).stderr
+            # Unlike an assertion, this is no expected failure.
+            if "corrupt" not in errors[offset] and "Error code 266" not in errors[offset]:
+                pytest.fail(f"{offset=}: {errors[offset]}")
+    assert all("corrupt" in error for error in errors.values()), errors
 
 
 def read_entries(database_path):

@@ -135,9 +135,11 @@ def test_device_survives_blobs_that_fill_btrfs(root, has_trigger, timeout_s):
     assert decode_blobs(phone.receive_inbox(timeout_s)[1]) == blobs
 
 
-@pytest.mark.parametrize(
-    "kind", ["xfs", "ext3", "ext4", pytest.param("btrfs", marks=pytest.mark.known_issue("21.85"))]
-)
+# A full btrfs volume sometimes has room for the whole transaction.
+BTRFS = pytest.param("btrfs", marks=pytest.mark.known_issue("21.85", is_intermittent=True))
+
+
+@pytest.mark.parametrize("kind", ["xfs", "ext3", "ext4", BTRFS])
 def test_sparse_copy_prunes_after_another_program_has_filled_the_disk(
     root, has_trigger, platform, kind
 ):
