@@ -1,5 +1,8 @@
 //! Aggregates for Prometheus. No label or value depends on an address, channel or tag.
 
+use std::f64::consts::SQRT_2;
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -38,7 +41,12 @@ pub struct Metrics {
     pub redemptions: ReasonCounter,
     pub granted_credit_bytes: Counter,
     pub write_duration: Histogram,
+    pub queue_duration: Histogram,
+    pub dispatch_duration: Histogram,
+    pub ping_duration: Histogram,
     pub round_duration: Histogram,
+    pub tick_duration: Histogram,
+    pub sleep_seconds: Counter<f64, AtomicU64>,
     pub write_retries: ReasonCounter,
     pub failures: ReasonCounter,
     pub subscriptions: Gauge,
@@ -148,7 +156,12 @@ impl Metrics {
             ]),
             granted_credit_bytes: Counter::default(),
             write_duration: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+            queue_duration: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+            dispatch_duration: Histogram::new(exponential_buckets(0.001, SQRT_2, 22)),
+            ping_duration: Histogram::new(exponential_buckets(0.000_5, SQRT_2, 20)),
             round_duration: Histogram::new(exponential_buckets(0.000_125, 2.0, 12)),
+            tick_duration: Histogram::new(exponential_buckets(0.000_125, 2.0, 12)),
+            sleep_seconds: Counter::default(),
             write_retries: ReasonCounter::default(),
             failures: ReasonCounter::with_reasons(&["unavailable", "overloaded"]),
             subscriptions: Gauge::default(),
@@ -224,21 +237,25 @@ impl Metrics {
             request_bytes: "Memory held by unanswered writes",
             output_bytes: "Memory held by unsent output to devices",
             input_bytes: "Most memory that incomplete messages from devices may hold",
+            sleep_seconds: "Time that the worker threads have slept for the rest of a tick",
             evicted_partial_messages: "Connections that were closed because that reached its limit",
         }
         self.low_volume_writes
             .register("light_writes", &mut registry);
         self.subscribes.register("subscribes", &mut registry);
-        registry.register(
-            "write_duration_seconds",
-            "Time from a write's arrival to its answer",
-            self.write_duration.clone(),
-        );
-        registry.register(
-            "round_duration_seconds",
-            "Time that a worker thread takes for the input of one poll",
-            self.round_duration.clone(),
-        );
+        macro_rules! register_durations {
+            ($($name:ident: $help:literal,)*) => {
+                $(registry.register(concat!(stringify!($name), "_seconds"), $help, self.$name.clone());)*
+            };
+        }
+        register_durations! {
+            write_duration: "Time from a write's arrival to its answer",
+            queue_duration: "Time from the arrival of a write that waited for a window to its dispatch",
+            dispatch_duration: "Time from a write's dispatch to a node's response",
+            ping_duration: "Round trip of a ping to a node",
+            round_duration: "Time that a worker thread takes for the input of one poll",
+            tick_duration: "Time from a poll with input to the next. An input waits about half of it",
+        }
         registry
     }
 }

@@ -57,6 +57,11 @@ impl RoundTrip {
         age.unwrap_or_default().saturating_sub(self.get_distance())
     }
 
+    /// Returns when the ping that the next pong answers was sent.
+    pub fn find_oldest_ping(&self) -> Option<Instant> {
+        self.unanswered_pings.front().copied()
+    }
+
     pub fn is_unmeasured(&self) -> bool {
         self.last_ping_at.is_none()
     }

@@ -14,6 +14,7 @@ mod peer_links;
 mod reporter;
 mod round_budget;
 mod runtime_record;
+mod stages;
 mod start_warning;
 mod startup;
 mod tick_schedule;

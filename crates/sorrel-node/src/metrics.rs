@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::reporter::Report;
+use super::stages::{StageTimings, ThreadState};
 use super::timings::{SharedTimings, Timings};
 use sorrel_control::{ControlPlane, ControlRole};
 use sorrel_net::metrics::Health;
@@ -90,6 +91,7 @@ impl Collector for StatusCollector {
             )?)?;
         }
         encode_timings(&timings, &mut encoder)?;
+        encode_thread_times(&timings.stages, &mut encoder)?;
         encode_write_timings(&status.write_timings, &mut encoder)
     }
 }
@@ -101,8 +103,30 @@ fn encode_timings(timings: &Timings, encoder: &mut DescriptorEncoder) -> fmt::Re
         ("other_fsync_seconds", "Fsyncs of runs and manifests", &timings.other_syncs),
         ("read_seconds", "Reads that were allowed to wait for the disk", &timings.reads),
         ("round_seconds", "Work of the node's thread between two polls of its sockets", &timings.rounds),
+        ("tick_seconds", "Scheduled length of a tick", &timings.stages.ticks),
+        ("input_age_seconds", "Time from an input's arrival, estimated from the polls, until the node handles it", &timings.stages.input_ages),
+        ("request_wait_seconds", "Time from a coordinator's request to the write of its peer link", &timings.stages.request_waits),
+        ("commit_wait_seconds", "Time from a replica's handling of a request to the start of its commit", &timings.stages.commit_waits),
+        ("commit_seconds", "Time from there until the node sees that it is durable", &timings.stages.commits),
+        ("vote_wait_seconds", "Time from there to the write of the vote's peer link", &timings.stages.vote_waits),
+        ("answer_wait_seconds", "Time from a quorum to the write of the gateway's link", &timings.stages.answer_waits),
     ] {
         encode_histogram(histogram, encoder.encode_descriptor(name, help, None, MetricType::Histogram)?)?;
+    }
+    Ok(())
+}
+
+#[rustfmt::skip]
+fn encode_thread_times(stages: &StageTimings, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let get_time = |state: ThreadState| stages.state_times[state as usize];
+    for (name, help, time) in [
+        ("thread_computing_seconds", "Time of the node's thread in rounds", get_time(ThreadState::Computing)),
+        ("thread_sleeping_seconds", "Time in which it slept for the rest of a tick", get_time(ThreadState::Sleeping)),
+        ("thread_commit_seconds", "Time in which it waited for a commit", get_time(ThreadState::AwaitingCommit)),
+        ("thread_idle_seconds", "Time in which it polled its sockets", get_time(ThreadState::Idle)),
+        ("thread_cpu_seconds", "Its CPU time. For the rest of its rounds it had no CPU", stages.cpu_time),
+    ] {
+        ConstCounter::new(time.as_secs_f64()).encode(encoder.encode_descriptor(name, help, None, MetricType::Counter)?)?;
     }
     Ok(())
 }

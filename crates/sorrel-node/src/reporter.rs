@@ -9,6 +9,7 @@ use sorrel_wire::frame::NodeId;
 use tokio::sync::watch;
 
 use super::disk_monitor::DiskMonitor;
+use super::stages::StageTimings;
 use super::start_warning::StartWarning;
 use super::timings::{LatencyWindow, SharedTimings};
 use sorrel_relay::map::NodeState;
@@ -71,6 +72,10 @@ impl Reporter {
 
     pub fn record_round(&self, duration: Duration) {
         self.timings.lock_timings().rounds.record_duration(duration);
+    }
+
+    pub fn publish_stages(&self, stages: &StageTimings) {
+        self.timings.lock_timings().stages.clone_from(stages);
     }
 
     pub fn record_link_threads(&self, thread_count: u8) {

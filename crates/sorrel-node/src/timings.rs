@@ -6,6 +6,8 @@ use std::time::Duration;
 use sorrel_relay::{DurationHistogram, RecentLatencies, WriteTimings};
 use sorrel_store::{FileKind, IoEvent, IoObserver};
 
+use super::stages::StageTimings;
+
 /// The percentiles cover between one and two of these.
 const WINDOW: Duration = Duration::from_secs(10);
 
@@ -17,6 +19,8 @@ pub struct Timings {
     /// Reads that were allowed to wait for the disk.
     pub reads: DurationHistogram,
     pub rounds: DurationHistogram,
+    /// As of the last sample of the thread's CPU time.
+    pub stages: StageTimings,
     /// The threads that currently take work from the rounds.
     pub link_thread_count: u8,
 }

@@ -65,9 +65,14 @@ impl DurationHistogram {
 
     /// Adds `duration`.
     pub fn record_duration(&mut self, duration: Duration) {
+        self.record_durations(duration, 1);
+    }
+
+    /// Adds `duration`, `count` times.
+    pub fn record_durations(&mut self, duration: Duration, count: u32) {
         let is_exceeded = |bound_us: &u32| Duration::from_micros((*bound_us).into()) < duration;
-        self.counts[Self::BOUNDS_US.partition_point(is_exceeded)] += 1;
-        self.sum += duration;
+        self.counts[Self::BOUNDS_US.partition_point(is_exceeded)] += u64::from(count);
+        self.sum += duration * count;
     }
 
     /// Returns the bound of the 99th percentile of the durations that were added since the copy
