@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use sorrel_store::executor::{Executor, Task, TaskQueue, lock_mutex};
+use sorrel_store::executor::{Executor, StepOutcome, Task, TaskQueue, lock_mutex};
 
 /// Runs tasks only on request, on the caller's thread. Clones share the queues.
 #[derive(Clone, Default)]
@@ -17,13 +17,17 @@ impl ManualExecutor {
 
     /// Runs one step of the first task in `queue`. Returns whether there was one.
     pub fn run_task(&self, queue: TaskQueue) -> bool {
-        let Some(mut task) = lock_mutex(&self.0)[queue as usize].pop_front() else {
-            return false;
-        };
-        if task() {
+        self.run_step(queue).is_some()
+    }
+
+    /// The same, but returns the step's outcome.
+    pub fn run_step(&self, queue: TaskQueue) -> Option<StepOutcome> {
+        let mut task = lock_mutex(&self.0)[queue as usize].pop_front()?;
+        let outcome = task();
+        if outcome != StepOutcome::Finished {
             lock_mutex(&self.0)[queue as usize].push_front(task);
         }
-        true
+        Some(outcome)
     }
 }
 

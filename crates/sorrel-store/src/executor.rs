@@ -71,8 +71,19 @@ impl TaskQueue {
     }
 }
 
-/// Disk work. It returns whether it should run again, as the log does while records keep coming.
-pub type Task = Box<dyn FnMut() -> bool + Send>;
+/// Disk work, which runs in steps.
+pub type Task = Box<dyn FnMut() -> StepOutcome + Send>;
+
+/// The result of one step of a [`Task`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepOutcome {
+    /// The task has ended.
+    Finished,
+    /// The store's owner has a result to poll, and another step follows.
+    Progressed,
+    /// Another step follows, before which the owner needs no wake-up.
+    Pending,
+}
 
 /// Runs a store's tasks.
 pub trait Executor: Send {
@@ -89,7 +100,7 @@ pub struct ThreadExecutor {
 }
 
 impl ThreadExecutor {
-    /// Starts the threads. `notifier` is called after each step of a task, and the steps in
+    /// Starts the threads. `notifier` is called after each step that has a result, and the steps in
     /// [`TaskQueue::Log`] start at least `commit_interval` apart.
     pub fn start(notifier: &Notifier, commit_interval: Duration) -> io::Result<Self> {
         let mut executor = Self {
@@ -120,10 +131,12 @@ fn run_tasks(tasks: &Mutex<Receiver<Task>>, notifier: &Notifier, step_interval: 
     for mut task in std::iter::from_fn(|| lock_mutex(tasks).recv().ok()) {
         loop {
             let start = Instant::now();
-            let should_repeat = task();
-            notifier();
+            let outcome = task();
+            if outcome != StepOutcome::Pending {
+                notifier();
+            }
             std::thread::sleep(step_interval.saturating_sub(start.elapsed()));
-            if !should_repeat {
+            if outcome == StepOutcome::Finished {
                 break;
             }
         }

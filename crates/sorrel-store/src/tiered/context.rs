@@ -8,6 +8,7 @@ use super::StorageKey;
 use super::key_hasher::KeyHasher;
 use super::pacing::Pace;
 use super::reserve_file::ReserveFile;
+use super::run::FaultCounter;
 use super::run::filter::FilterBudget;
 use crate::StoreConfig;
 use crate::executor::lock_mutex;
@@ -21,6 +22,7 @@ pub(super) struct Context {
     pub storage_key: StorageKey,
     pub hasher: KeyHasher,
     pub filter_budget: FilterBudget,
+    pub fault_counter: FaultCounter,
     /// Bytes in all run files, including incomplete and obsolete ones.
     pub run_file_bytes: AtomicU64,
     /// Set when the store is dropped, to abort a long flush or merge.

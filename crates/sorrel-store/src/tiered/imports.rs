@@ -17,7 +17,7 @@ use super::background::Event;
 use super::layer::{Layer, LayerHeader};
 use super::run::import::{ImportWriter, ImportedRun, ShardContents};
 use super::summaries::SummaryTable;
-use crate::executor::TaskQueue;
+use crate::executor::{StepOutcome, TaskQueue};
 use crate::{CellKey, ImportState, ShardId, ShardPage, SpaceClass, StoreError};
 
 /// An import has no capacity while this much waits for its next job.
@@ -313,7 +313,7 @@ impl TieredStore {
         // Removing the incomplete file may take longer than the owner's thread can wait.
         let remove_file = move || {
             drop(writer.take());
-            false
+            StepOutcome::Finished
         };
         (self.executor).spawn_task(TaskQueue::Import, Box::new(remove_file));
     }

@@ -145,7 +145,13 @@ fn visit_runs(
 ) -> Result<(), StoreError> {
     for record in &manifest.shards {
         for descriptor in record.iterate_runs() {
-            let (run, _) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            let (run, _) = Run::open(
+                file_system,
+                storage_key,
+                record.shard,
+                *descriptor,
+                &Default::default(),
+            )?;
             let source = Source::Run {
                 shard: record.shard,
                 file_name: &descriptor.get_file_name(),

@@ -126,15 +126,20 @@ pub(super) fn load_shard(
             };
             remainder = remainder.skip_through(Some(range.last));
             let (file_system, storage_key) = (&*context.file_system, &context.storage_key);
-            let (run, directory) =
-                match Run::open(file_system, storage_key, record.shard, *descriptor) {
-                    Err(StoreError::CorruptShard { .. }) => {
-                        lost_ranges.push(range);
-                        runs.extend(replace_run(*descriptor, range)?.map(Arc::new));
-                        continue;
-                    }
-                    result => result?,
-                };
+            let (run, directory) = match Run::open(
+                file_system,
+                storage_key,
+                record.shard,
+                *descriptor,
+                &context.fault_counter,
+            ) {
+                Err(StoreError::CorruptShard { .. }) => {
+                    lost_ranges.push(range);
+                    runs.extend(replace_run(*descriptor, range)?.map(Arc::new));
+                    continue;
+                }
+                result => result?,
+            };
             newer_rows.extend(
                 (directory.iter())
                     .filter(|mailbox| mailbox.mailbox_id >= header.first_id)

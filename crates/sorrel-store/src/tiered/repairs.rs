@@ -33,7 +33,7 @@ const MAX_ABANDONED_BLOCKS: usize = 256;
 pub(super) struct Repairs {
     shards: BTreeMap<ShardId, Repair>,
     last_id: u64,
-    /// See [`crate::Usage::fault_count`].
+    /// The part of [`crate::Usage::fault_count`] that the start has found outside the runs.
     pub fault_count: u64,
 }
 
@@ -175,10 +175,8 @@ impl TieredStore {
         });
     }
 
-    /// Counts the runs' new faults, and takes the step of each repair whose conditions hold.
+    /// Takes the step of each repair whose conditions hold.
     pub(super) fn advance_repairs(&mut self) {
-        let runs = (self.state.shards.iter()).flat_map(|shard| shard.cold.iterate_runs());
-        self.repairs.fault_count += runs.map(|run| run.take_fault_count()).sum::<u64>();
         for (shard_id, repair) in std::mem::take(&mut self.repairs.shards) {
             let shard = &mut self.state.shards[usize::from(shard_id.0)];
             let step = match repair.step {

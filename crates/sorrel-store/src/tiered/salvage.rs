@@ -127,7 +127,13 @@ impl Salvage<'_> {
             let context = self.context;
             let ranges = load_shard(context, record, &mut self.state, |descriptor, range| {
                 let file_system = &*context.file_system;
-                match Run::open_file(file_system, &context.storage_key, record.shard, descriptor) {
+                match Run::open_file(
+                    file_system,
+                    &context.storage_key,
+                    record.shard,
+                    descriptor,
+                    &context.fault_counter,
+                ) {
                     Err(StoreError::CorruptShard { .. }) => Ok(None),
                     run => run?
                         .reconstruct_directory(&context.config.digest_key, range)

@@ -2,6 +2,7 @@
 
 mod background_work;
 mod cold_reads;
+mod commits;
 mod common;
 mod contract;
 mod corruption;

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use super::Run;
 use super::format::{Entry, count_index_bytes};
@@ -17,8 +18,14 @@ use crate::tiered::manifest::Manifest;
 use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, StoreError};
 
-#[derive(Default)]
-pub(super) struct RunFaults(Mutex<Faults>);
+/// The failed reads and checksums of all runs of a store. Clones share the count.
+#[derive(Clone, Default)]
+pub(in crate::tiered) struct FaultCounter(Arc<AtomicU64>);
+
+pub(super) struct RunFaults {
+    state: Mutex<Faults>,
+    counter: FaultCounter,
+}
 
 #[derive(Default)]
 struct Faults {
@@ -27,36 +34,49 @@ struct Faults {
     /// Indexes of the blocks whose last read failed, apart from `abandoned_blocks`.
     unreadable_blocks: BTreeSet<u64>,
     abandoned_blocks: BTreeSet<u64>,
-    unreported_count: u64,
+}
+
+impl FaultCounter {
+    pub fn get_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn record_fault(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl RunFaults {
+    pub fn new(counter: &FaultCounter) -> Self {
+        Self {
+            state: Mutex::default(),
+            counter: counter.clone(),
+        }
+    }
 }
 
 impl Run {
     /// Returns whether the run has to be rewritten.
     pub fn is_damaged(&self) -> bool {
-        lock_mutex(&self.faults.0).is_damaged
+        lock_mutex(&self.faults.state).is_damaged
     }
 
     pub fn count_unreadable_blocks(&self) -> usize {
-        lock_mutex(&self.faults.0).unreadable_blocks.len()
+        lock_mutex(&self.faults.state).unreadable_blocks.len()
     }
 
     pub fn count_abandoned_blocks(&self) -> usize {
-        lock_mutex(&self.faults.0).abandoned_blocks.len()
-    }
-
-    /// Returns the failed reads and checksums since the last call.
-    pub fn take_fault_count(&self) -> u64 {
-        std::mem::take(&mut lock_mutex(&self.faults.0).unreported_count)
+        lock_mutex(&self.faults.state).abandoned_blocks.len()
     }
 
     /// Returns the indexes of the unreadable blocks.
     pub fn list_unreadable_blocks(&self) -> BTreeSet<u64> {
-        lock_mutex(&self.faults.0).unreadable_blocks.clone()
+        lock_mutex(&self.faults.state).unreadable_blocks.clone()
     }
 
     /// Abandons those of `block_indexes` that are still unreadable.
     pub fn abandon_unreadable_blocks(&self, block_indexes: &BTreeSet<u64>) {
-        let faults = &mut *lock_mutex(&self.faults.0);
+        let faults = &mut *lock_mutex(&self.faults.state);
         let blocks =
             (faults.unreadable_blocks).extract_if(.., |index| block_indexes.contains(index));
         faults.abandoned_blocks.extend(blocks);
@@ -73,7 +93,7 @@ impl Run {
         };
         let mut blocks = self.list_unreadable_blocks();
         blocks.retain(is_readable);
-        (lock_mutex(&self.faults.0).unreadable_blocks).retain(|index| !blocks.contains(index));
+        (lock_mutex(&self.faults.state).unreadable_blocks).retain(|index| !blocks.contains(index));
         let descriptor = &self.descriptor;
         let end_blocks = [
             descriptor.index_offset.min(descriptor.body_offset),
@@ -121,21 +141,20 @@ impl Run {
 
     /// Marks the run as damaged, and returns the error for a failed checksum.
     pub(super) fn record_damage(&self) -> StoreError {
-        let mut faults = lock_mutex(&self.faults.0);
-        faults.is_damaged = true;
-        faults.unreported_count += 1;
+        lock_mutex(&self.faults.state).is_damaged = true;
+        self.faults.counter.record_fault();
         StoreError::CorruptShard { shard: self.shard }
     }
 
     /// The same for an index page.
     pub(super) fn record_page_damage(&self, page_index: u32) -> StoreError {
-        (lock_mutex(&self.faults.0).damaged_page_indexes).insert(page_index);
+        (lock_mutex(&self.faults.state).damaged_page_indexes).insert(page_index);
         self.record_damage()
     }
 
     /// Returns whether any read of the page has failed its checksum, even if a later one passed.
     pub(super) fn is_page_damaged(&self, page_index: u32) -> bool {
-        (lock_mutex(&self.faults.0).damaged_page_indexes).contains(&page_index)
+        (lock_mutex(&self.faults.state).damaged_page_indexes).contains(&page_index)
     }
 
     /// Fills `buffer` from `offset` of `file`, which is a handle of this run's file.
@@ -147,7 +166,7 @@ impl Run {
     ) -> Result<(), StoreError> {
         match file.read_exact_at(buffer, offset) {
             Err(error) if is_unreadable(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
-                lock_mutex(&self.faults.0).unreported_count += 1;
+                self.faults.counter.record_fault();
                 self.read_each_block(buffer, offset)
             }
             result => Ok(result?),
@@ -165,7 +184,7 @@ impl Run {
             let (block, remainder) = buffer.split_at_mut(length);
             match self.file.read_exact_at(block, offset) {
                 Err(error) if is_unreadable(&error) => {
-                    let mut faults = lock_mutex(&self.faults.0);
+                    let mut faults = lock_mutex(&self.faults.state);
                     let block_index = offset / BLOCK_BYTES as u64;
                     if faults.abandoned_blocks.contains(&block_index) {
                         block.fill(0);

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use sorrel_wire::MailboxId;
 use sorrel_wire::aead::{AeadKey, TAG_BYTES};
 
+use super::faults::RunFaults;
 use super::filter::FilterBuilder;
 use super::format::{
     DIRECTORY_PAGE_INDEX, DirectoryRecord, Entry, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId,
@@ -194,7 +195,7 @@ impl RunWriter {
             shard_body_key: None,
             unassigned_indexes: Default::default(),
             is_directory_reconstructed: false,
-            faults: Default::default(),
+            faults: RunFaults::new(&self.output.context.fault_counter),
             directory: index_directory(&self.mailboxes),
         };
         Ok((Some(run), self.output))
