@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use super::BLOCK_BYTES;
 
 /// Total size of the buffers that one thread keeps.
-const MAX_POOL_BYTES: usize = 6 << 20;
+const MAX_POOL_BYTES: usize = 10 << 20;
 
 thread_local! {
     static POOL: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };

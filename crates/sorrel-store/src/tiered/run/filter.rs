@@ -13,6 +13,8 @@ const ENTRIES_PER_BLOCK: usize = 8;
 /// to have none, and the many small, short-lived ones always fit.
 const BUDGET_DIVISOR: usize = 8;
 
+const BATCH_HASH_COUNT: usize = 2048;
+
 /// The free memory that all filters of a store share.
 #[derive(Clone)]
 pub(in crate::tiered) struct FilterBudget(Arc<AtomicUsize>);
@@ -26,6 +28,8 @@ pub(in crate::tiered) struct Filter {
 /// A filter that is being filled.
 pub(in crate::tiered) struct FilterBuilder {
     blocks: Vec<u128>,
+    /// Inserted [`BATCH_HASH_COUNT`] at a time, so that their cache misses overlap.
+    pending_hashes: Vec<u64>,
     reservation: Reservation,
 }
 
@@ -63,6 +67,7 @@ impl FilterBudget {
             self.0.fetch_sub(byte_count, Ordering::Relaxed);
             FilterBuilder {
                 blocks: vec![0; byte_count / size_of::<u128>()],
+                pending_hashes: Vec::new(),
                 reservation: Reservation {
                     byte_count,
                     budget: self.clone(),
@@ -73,14 +78,25 @@ impl FilterBudget {
 }
 
 impl FilterBuilder {
+    #[inline]
     pub fn insert_hash(&mut self, hash: u64) {
-        insert_hash(&mut self.blocks, hash);
+        self.pending_hashes.push(hash);
+        if self.pending_hashes.len() == BATCH_HASH_COUNT {
+            self.insert_pending_hashes();
+        }
     }
 
-    pub fn finish_filter(self) -> Filter {
+    pub fn finish_filter(mut self) -> Filter {
+        self.insert_pending_hashes();
         Filter {
             blocks: FilterBlocks(self.blocks.into()),
             _reservation: self.reservation,
+        }
+    }
+
+    fn insert_pending_hashes(&mut self) {
+        for hash in self.pending_hashes.drain(..) {
+            insert_hash(&mut self.blocks, hash);
         }
     }
 }

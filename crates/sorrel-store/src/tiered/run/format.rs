@@ -142,6 +142,7 @@ pub fn count_index_bytes(entry_count: u32) -> u64 {
 }
 
 /// Each run has its own key and is written once, so a section and an index in it are a unique nonce.
+#[inline]
 pub fn create_nonce(section: Section, index: impl Into<u64>) -> Nonce {
     let mut nonce = Nonce::default();
     nonce[..8].copy_from_slice(&index.into().to_le_bytes());
@@ -154,6 +155,7 @@ pub fn create_body_context(mailbox_id: &MailboxId, cell_id: &CellId) -> [[u8; 16
     [mailbox_id.0, cell_id.0]
 }
 
+#[inline]
 pub fn encode_entry(key: u128, entry: Entry) -> EncodedEntry {
     let value = match entry {
         Entry::Cell { body_index } => body_index,
@@ -167,6 +169,7 @@ pub fn encode_entry(key: u128, entry: Entry) -> EncodedEntry {
     encoded
 }
 
+#[inline]
 pub fn decode_entry(encoded: &EncodedEntry) -> (u128, Entry) {
     let [key @ .., byte0, byte1, byte2, byte3] = *encoded;
     let value = u32::from_le_bytes([byte0, byte1, byte2, byte3]);

@@ -1,5 +1,6 @@
 //! Merges one slice of consecutive layers into one run, which erases the order in which they were written.
 
+use std::hint::select_unpredictable;
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::vec;
@@ -20,7 +21,7 @@ use crate::{MailboxRange, ReadMode, StoreError};
 /// to this much of each run that is being written: 14 ms at 150 MB/s.
 pub(super) const SYNC_BYTES: u64 = 2 << 20;
 
-/// Entries between two checks for a flush or a stop: about one read of bodies.
+/// Entries between two checks for a flush or a stop: about half a read of bodies.
 const YIELD_ENTRIES: u32 = 256;
 
 pub(in crate::tiered) struct Merge {
@@ -38,9 +39,17 @@ struct Source<'a> {
     context: &'a Context,
     scanner: RunScanner<'a>,
     records: Peekable<vec::IntoIter<DirectoryRecord>>,
-    /// The next entry of the current mailbox, and the number after it.
-    head: Option<(u128, Entry)>,
+    /// Unread entries of the current mailbox.
     remaining_count: u32,
+}
+
+/// The next entry of each source that has one for the current mailbox, newest source first.
+#[derive(Default)]
+struct Heads {
+    /// Apart from `entries`, because each step searches all of them.
+    keys: Vec<u128>,
+    /// Each with the index of its source.
+    entries: Vec<(usize, Entry)>,
 }
 
 /// Writes the runs of `merges` to one file, and syncs that. On failure it leaves no file, and returns
@@ -112,56 +121,55 @@ impl Merge {
                 context,
                 scanner,
                 records: records.into_iter().peekable(),
-                head: None,
                 remaining_count: 0,
             });
         }
+        let mut heads = Heads::default();
         // `min_by_key` returns the first minimum, which is the newest record and summary.
         while let Some(newest) = sources
             .iter_mut()
             .filter_map(|source| source.records.peek().copied())
             .min_by_key(|record| u128::from_be_bytes(record.mailbox_id.0))
         {
-            let mut participants = Vec::new();
-            for source in &mut sources {
+            for (source_index, source) in sources.iter_mut().enumerate() {
                 if let Some(record) = source
                     .records
                     .next_if(|record| record.mailbox_id == newest.mailbox_id)
                 {
                     source.remaining_count = record.entry_count;
-                    source.advance_head()?;
-                    participants.push(source);
+                    if let Some((key, entry)) = source.read_entry()? {
+                        heads.keys.push(key);
+                        heads.entries.push((source_index, entry));
+                    }
                 }
             }
-            self.merge_mailbox(&newest.mailbox_id, &mut participants, writer)?;
+            self.merge_mailbox(&newest.mailbox_id, &mut sources, &mut heads, writer)?;
             writer.finish_mailbox(newest.mailbox_id, newest.summary);
         }
         Ok(())
     }
 
-    /// Writes the newest entry for each key. `sources` are ordered newest first.
+    /// Writes the newest entry for each key, and leaves `heads` empty.
     fn merge_mailbox(
         &self,
         mailbox_id: &MailboxId,
-        sources: &mut [&mut Source<'_>],
+        sources: &mut [Source<'_>],
+        heads: &mut Heads,
         writer: &mut RunWriter,
     ) -> Result<(), StoreError> {
-        while let Some((newest_index, (key, entry))) = sources
-            .iter()
-            .enumerate()
-            .filter_map(|(index, source)| Some((index, source.head?)))
-            .min_by_key(|(_, (key, _))| *key)
-        {
+        let mut next_head = heads.find_minimum();
+        while let Some((newest_index, key)) = next_head {
+            let (source_index, entry) = heads.entries[newest_index];
             let mut is_shadowing = false;
-            for source in &mut sources[newest_index..] {
-                if let Some((_, version)) = source.head.filter(|head| head.0 == key) {
-                    is_shadowing |= matches!(version, Entry::Marker(marker) if marker.is_shadowing);
-                    source.advance_head()?;
-                }
+            while let Some((index, _)) = next_head.filter(|head| head.1 == key) {
+                let version = heads.entries[index].1;
+                is_shadowing |= matches!(version, Entry::Marker(marker) if marker.is_shadowing);
+                heads.advance_head(index, sources)?;
+                next_head = heads.find_minimum();
             }
             match entry {
                 Entry::Cell { body_index } => {
-                    let scanner = &mut sources[newest_index].scanner;
+                    let scanner = &mut sources[source_index].scanner;
                     writer.add_cell(
                         mailbox_id,
                         key,
@@ -178,16 +186,44 @@ impl Merge {
     }
 }
 
-impl Source<'_> {
-    fn advance_head(&mut self) -> Result<(), StoreError> {
-        self.head = None;
-        if self.remaining_count > 0 {
-            self.remaining_count -= 1;
-            if self.remaining_count.is_multiple_of(YIELD_ENTRIES) {
-                self.context.yield_to_flush()?;
+impl Heads {
+    /// Returns the index and the value of the first minimum of `keys`.
+    #[inline]
+    fn find_minimum(&self) -> Option<(usize, u128)> {
+        let mut minimum = (0, *self.keys.first()?);
+        for (index, &key) in self.keys.iter().enumerate().skip(1) {
+            // Cell IDs are random, so a branch would often be mispredicted.
+            let is_lower = key < minimum.1;
+            minimum.0 = select_unpredictable(is_lower, index, minimum.0);
+            minimum.1 = select_unpredictable(is_lower, key, minimum.1);
+        }
+        Some(minimum)
+    }
+
+    #[inline]
+    fn advance_head(&mut self, index: usize, sources: &mut [Source<'_>]) -> Result<(), StoreError> {
+        match sources[self.entries[index].0].read_entry()? {
+            Some(head) => (self.keys[index], self.entries[index].1) = head,
+            None => {
+                self.keys.remove(index);
+                self.entries.remove(index);
             }
-            self.head = Some(self.scanner.read_entry()?);
         }
         Ok(())
+    }
+}
+
+impl Source<'_> {
+    /// Returns the next entry of the current mailbox.
+    #[inline]
+    fn read_entry(&mut self) -> Result<Option<(u128, Entry)>, StoreError> {
+        if self.remaining_count == 0 {
+            return Ok(None);
+        }
+        self.remaining_count -= 1;
+        if self.remaining_count.is_multiple_of(YIELD_ENTRIES) {
+            self.context.yield_to_flush()?;
+        }
+        self.scanner.read_entry().map(Some)
     }
 }

@@ -14,7 +14,8 @@ use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, ReadMode, StoreError};
 
 const PAGES_PER_READ: u32 = 32;
-const BODIES_PER_READ: u32 = 240;
+/// With the alignment, they fit half a MiB.
+const BODIES_PER_READ: u32 = 490;
 
 /// Reads the entries of a run in order, and their bodies on request.
 pub(in crate::tiered) struct RunScanner<'a> {
@@ -104,15 +105,11 @@ impl<'a> RunScanner<'a> {
     }
 
     /// Returns the next entry. The directory tells how many each mailbox has.
+    #[inline]
     pub fn read_entry(&mut self) -> Result<(u128, Entry), StoreError> {
         let page_index = self.next_entry_index / PAGE_ENTRIES;
         if !self.page_indexes.contains(&page_index) {
-            let page_count = PAGES_PER_READ
-                .min(self.run.descriptor.entry_count.div_ceil(PAGE_ENTRIES) - page_index);
-            self.pages.resize(page_count as usize * PAGE_BYTES, 0);
-            self.run
-                .read_pages(&mut self.pages, page_index, ReadMode::Blocking)?;
-            self.page_indexes = page_index..page_index + page_count;
+            self.load_pages(page_index)?;
         }
         let page = &self.pages[(page_index - self.page_indexes.start) as usize * PAGE_BYTES..];
         let encoded =
@@ -137,6 +134,16 @@ impl<'a> RunScanner<'a> {
         let sealed_body = &mut self.bodies.get_slice(start + body_bytes)[start..];
         let body = (self.run).open_body(mailbox_id, &to_cell_id(key), body_index, sealed_body);
         Ok(body.map(|body| &*body))
+    }
+
+    fn load_pages(&mut self, first_index: u32) -> Result<(), StoreError> {
+        let page_count = PAGES_PER_READ
+            .min(self.run.descriptor.entry_count.div_ceil(PAGE_ENTRIES) - first_index);
+        self.pages.resize(page_count as usize * PAGE_BYTES, 0);
+        self.run
+            .read_pages(&mut self.pages, first_index, ReadMode::Blocking)?;
+        self.page_indexes = first_index..first_index + page_count;
+        Ok(())
     }
 
     /// Reads whole blocks directly, and the partial block at the end through the page cache.
