@@ -44,11 +44,13 @@ pub(super) struct ShardTotals {
     /// Empty until the first cell, because a node of a large cluster holds few shards. Shared with the
     /// clones that checkpoints and manifests take of every shard at once.
     #[serde(with = "sparse_buckets")]
-    buckets: Vec<Summary>,
+    buckets: Arc<[Summary]>,
 }
 
 /// Encodes only the nonempty buckets.
 mod sparse_buckets {
+    use std::sync::Arc;
+
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::Summary;
@@ -60,13 +62,13 @@ mod sparse_buckets {
         rows.collect::<Vec<_>>().serialize(output)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Summary>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<[Summary]>, D::Error> {
         let mut buckets = Vec::new();
         for (index, summary) in Vec::<(u8, Summary)>::deserialize(input)? {
             buckets.resize(1 << super::BUCKET_BITS, Summary::default());
             buckets[usize::from(index)] = summary;
         }
-        Ok(buckets)
+        Ok(buckets.into())
     }
 }
 
@@ -176,12 +178,14 @@ impl ShardTotals {
             summary: Summary::default(),
             mailbox_count: 0,
             suffix_bits: u128::BITS - u32::from(layout.get_bit_count()) - BUCKET_BITS,
-            buckets: Vec::new(),
+            buckets: Arc::default(),
         }
     }
 
     #[inline]
     pub fn prefetch_bucket(&self, key: u128) {
+        // The reference count precedes the first bucket.
+        prefetch_index(&self.buckets, 0);
         prefetch_index(&self.buckets, self.get_bucket_index(key));
     }
 
@@ -192,7 +196,7 @@ impl ShardTotals {
         }
         let bucket_index = self.get_bucket_index(key);
         for total in [
-            &mut self.buckets[bucket_index],
+            &mut Arc::make_mut(&mut self.buckets)[bucket_index],
             &mut self.summary,
         ] {
             *total += summary;

@@ -52,9 +52,6 @@ pub fn encode_update<'a>(
     output.push(0);
     for cell in cells {
         output[cell_count_offset] += 1;
-        for offset in (0..CELL_RECORD_BYTES).step_by(64) {
-            prefetch_index::prefetch_index(&output, output.len() + 3072 + offset);
-        }
         output.extend_from_slice(&cell.id.0);
         output.extend_from_slice(cell.body.as_ref());
     }
