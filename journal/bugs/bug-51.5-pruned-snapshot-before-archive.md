@@ -6,6 +6,8 @@
 
 **Cause.** The restore takes history that was pruned before the old blob's export to hide no new version. The guide's recipe retains each snapshot, so it is not affected.
 
-**Fix.** Open. To distrust pruned history would restore every old version from each archive that began after a prune. To retain every blob with `replaces` would stop the pruning of apps that never delete their last one. An exact rule needs the new blob's number in the deletion, whose encoding members of 0.4.0 must read.
+**Fix.** A replacement [names its new blobs](../decisions/archived-replacements.md#naming-the-new-blobs), and the restore requires each. A deletion that 0.4.0 has signed or queued has no such fact, and keeps the earlier rule.
 
-**Test.** `test_export_keeps_a_version_whose_successor_was_pruned_before_the_archive_began`, an expected failure.
+**Cost.** About 51 bytes in a deletion for each new blob that it does not list too. If one of them was pruned before its export, the restore has every old version that this deletion lists.
+
+**Test.** `test_export_keeps_a_version_whose_successor_was_pruned_before_the_archive_began`, `restores_a_replaced_blob_unless_the_archive_has_each_new_pack`, and `test_member_of_release_0_4_0_applies_a_replacement_that_names_its_new_blob`.

@@ -25,3 +25,18 @@ Failing seeds of `notes`, with the rules "no version in … archive":
 **Cost.** After a real loss, the versions from before it stay beside the new ones, and the dropped deletion's number is `Lost`. The rule compares numbers, so a gap on another branch of a fork has the same effect.
 
 **A side effect.** The restore now decides at its end, so an export needs no deletion beside each erased record. It has each deletion once, where it had one per segment that touched its list.
+
+## Naming the new blobs
+
+That rule guesses, and erred on both sides: [51.5](../bugs/bug-51.5-pruned-snapshot-before-archive.md) and [40.4](../bugs/bug-40.4-fork-restores-replaced-version.md).
+
+**Wrong guess.** That the fixed encoding has no room. 0.4.0 takes a list with trailing bytes for empty, but it ignores a run without entries, and such a run has a record ID.
+
+| Option | Result |
+|---|---|
+| Retain each new blob until its deletion is signed. | Rejected on paper. A recipient does not know that a blob replaces others. |
+| Name only the first new blob, and require all records from there on. | Rejected on paper. It has a constant size, but unrelated pruned messages would restore old versions. |
+| Name the new blob beside each old one. | Rejected on paper. It splits the runs, which nearly triples a list, and a restore can only drop a whole deletion. |
+| **Name each new blob that the deletion does not list too.** | Built. 256 edits of one note add one name. The rule above remains for deletions without names. |
+
+An unsafe replacement is still stored if it erases nothing. It then indexes its hashes, so it would make an archived repetition of a listed blob a `Duplicate`, which apps ignore. Such a repetition now counts as erased by it.

@@ -192,7 +192,6 @@ def test_export_of_a_restored_group_keeps_the_restored_version(
     assert_has_version(archive.restore_inbox())
 
 
-@pytest.mark.known_issue("51.5")
 def test_export_keeps_a_version_whose_successor_was_pruned_before_the_archive_began(
     root, has_trigger
 ):
@@ -215,3 +214,35 @@ def test_export_keeps_a_version_whose_successor_was_pruned_before_the_archive_be
         archive.run_export(laptop)
 
     assert_has_version(archive.restore_inbox())
+
+
+def test_member_of_release_0_4_0_applies_a_replacement_that_names_its_new_blob(
+    root, fourth_release
+):
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    cluster.upgrade_program()
+    first_id = send_version(phone, b"1")
+    send_version(phone, b"2", first_id)
+    phone.run_command("delete")
+
+    cluster.program = fourth_release
+    inbox = laptop.receive_synced_inbox()
+
+    assert [event["event"] for event in inbox] == ["erased", "blob", "deletion"]
+    assert inbox[-1]["ids"] == [first_id]
+
+
+def test_replacement_that_release_0_4_0_has_queued_is_restored(root, fourth_release):
+    """Its deletion also lists a blob that was replaced after the upgrade."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    [phone], archive = create_group(cluster, "phone"), Archive(cluster)
+    second_id = send_version(phone, b"2", send_version(phone, b"1"))
+    cluster.upgrade_program()
+    archive.run_export(phone)
+    send_version(phone, b"3", second_id)
+    phone.run_command("delete")
+
+    archive.run_export(phone)
+
+    assert list_versions(archive.restore_inbox()) == [b"version 3"]

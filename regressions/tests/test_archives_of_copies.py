@@ -7,7 +7,7 @@ from harness.archives import Archive
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
-from harness.processes import require
+from harness.processes import SORREL, require
 
 
 async def export_with_cursor(device, archive, cursor):
@@ -122,13 +122,21 @@ def test_archive_has_both_notes_with_one_number(root, has_trigger, names):
     assert {b"after the backup", b"after the restore"} <= set(decode_blobs(inbox)), inbox
 
 
-@pytest.mark.known_issue("40.4")
-def test_gap_on_another_branch_restores_no_replaced_version(root, has_trigger):
-    """The original exports an unsent deletion's gap, and its backup then uses that number."""
-    cluster = Cluster(root).start_all()
+@pytest.mark.parametrize(
+    "is_from_0_4_0", [False, pytest.param(True, marks=pytest.mark.known_issue("40.4"))]
+)
+def test_gap_on_another_branch_restores_no_replaced_version(
+    root, has_trigger, fourth_release, is_from_0_4_0
+):
+    """Bug 40.4. The original exports an unsent deletion's gap, and its backup then uses that number."""
+    cluster = (
+        Cluster(root, program=fourth_release) if is_from_0_4_0 else Cluster(root)
+    ).start_all()
     (phone, _), archive = create_group(cluster, "phone laptop"), Archive(cluster)
     first_id, message_id = send_blob(phone, b"version 1", "--retain"), send_blob(phone, b"message")
     backup = phone.copy_directory("backup")
+    if is_from_0_4_0:
+        cluster.upgrade_program()
     cluster.stop_processes(*cluster.gateways)
     if has_trigger:
         phone.run_command("delete", "--timeout=1s", message_id, check=False)
@@ -136,8 +144,11 @@ def test_gap_on_another_branch_restores_no_replaced_version(root, has_trigger):
     archive.run_export(phone)
     cluster.start_processes(*cluster.gateways)
     cluster.wait_until_healthy()
+    if is_from_0_4_0:
+        cluster.program = fourth_release
     send_blob(backup, b"version 2", "--retain", f"--replaces={first_id}")
     backup.run_command("delete", "--timeout=240s")
+    cluster.program = SORREL
 
     archive.run_export(backup)
 

@@ -3,10 +3,11 @@
 //! A deletion is signed only once every own blob from before its call is `sent`. A member that erases a blob
 //! therefore gets its replacement, whatever happens to this device.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
 
 use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::base::encoding::{Tagged, positional};
@@ -47,6 +48,16 @@ pub(crate) struct QueuedRecord {
     pub is_replacement: bool,
 }
 
+/// The content of one deletion.
+#[derive(Default)]
+pub(crate) struct DeletionBatch {
+    /// Those that are not erased yet.
+    pub records: Vec<StoredRecord>,
+    pub is_replacement: bool,
+    /// The own blobs that replace `records`. Empty if release 0.4.0 has queued one of them.
+    pub new_ids: BTreeSet<BlobId>,
+}
+
 impl DeletionQueue {
     pub fn transfer_state(
         &mut self,
@@ -61,23 +72,24 @@ impl DeletionQueue {
         self.stored.waiting_index - self.stored.first_index
     }
 
-    /// Queues a blob of `payload_bytes`, unless it is queued already. A deletion supersedes a waiting replacement,
-    /// whose content apps and archives may keep.
+    /// Queues a blob of `payload_bytes`, unless it is queued already. The `new_count` own records through its
+    /// `last_own_id` replace it. A deletion supersedes a waiting replacement, whose content apps and archives may keep.
     pub fn push_record(
         &mut self,
         record: QueuedRecord,
         payload_bytes: usize,
+        new_count: u64,
         database: &mut Database,
     ) -> StorageResult {
         let [mut marker_key, requeued_key] = get_marker_keys(record.id);
-        if !record.is_replacement && database.get::<()>(marker_key)?.is_some() {
+        if !record.is_replacement && has_marker(marker_key, database)? {
             marker_key = requeued_key;
         }
-        if database.get::<()>(marker_key)?.is_some() {
+        if has_marker(marker_key, database)? {
             return Ok(());
         }
         let stored = &mut *self.stored;
-        database.put(marker_key, &())?;
+        database.put(marker_key, &new_count)?;
         database.put(get_key(stored.end_index), &record)?;
         stored.end_index += 1;
         stored.waiting_bytes += payload_bytes;
@@ -94,12 +106,11 @@ impl DeletionQueue {
     }
 
     /// Removes the records of the next deletion, if the own blobs through each one's call satisfy `is_sent`.
-    /// Returns those that are not erased yet, and whether they were replaced.
     pub fn pop_records(
         &mut self,
         is_sent: impl Fn(BlobId) -> bool,
         database: &mut Database,
-    ) -> StorageResult<Option<(Vec<StoredRecord>, bool)>> {
+    ) -> StorageResult<Option<DeletionBatch>> {
         let first_index = self.stored.first_index;
         let end_index = first_index + self.count_due().min(MAX_LISTED_RECORDS as u64);
         if first_index == end_index {
@@ -109,16 +120,21 @@ impl DeletionQueue {
         if !last.last_own_id.is_none_or(is_sent) {
             return Ok(None);
         }
-        let (mut records, mut is_replacement) = (Vec::new(), None);
+        let (mut batch, mut has_unknown_count) = (DeletionBatch::default(), false);
         for index in first_index..end_index {
             let queued: QueuedRecord = database.get_required(get_key(index))?;
-            if *is_replacement.get_or_insert(queued.is_replacement) != queued.is_replacement {
+            // One packed send can have 700 blobs, so their number needs a bound too.
+            let is_full = batch.new_ids.len() >= MAX_LISTED_RECORDS
+                && (queued.last_own_id).is_some_and(|id| !batch.new_ids.contains(&id));
+            if is_full || index > first_index && batch.is_replacement != queued.is_replacement {
                 break;
             }
+            batch.is_replacement = queued.is_replacement;
             database.delete(get_key(index))?;
             self.stored.first_index += 1;
             let [marker_key, requeued_key] = get_marker_keys(queued.id);
-            if database.get::<()>(requeued_key)?.is_some() {
+            let marker = database.get_required_bytes(marker_key)?;
+            if has_marker(requeued_key, database)? {
                 // Its second entry follows.
                 database.delete(requeued_key)?;
                 if queued.is_replacement {
@@ -128,9 +144,22 @@ impl DeletionQueue {
                 database.delete(marker_key)?;
             }
             let record = StoredRecord::load_applied(queued.id, database)?;
-            records.extend((!record.is_erased()).then_some(record));
+            if record.is_erased() {
+                continue;
+            }
+            batch.records.push(record);
+            match codec::decode::<u64>(&marker).ok().zip(queued.last_own_id) {
+                Some((new_count, BlobId { sender, seq })) => {
+                    let seqs = (1..=seq).rev().take(new_count as usize);
+                    batch.new_ids.extend(seqs.map(|seq| BlobId { sender, seq }));
+                }
+                None => has_unknown_count = true,
+            }
         }
-        Ok(is_replacement.map(|is_replacement| (records, is_replacement)))
+        if has_unknown_count || !batch.is_replacement {
+            batch.new_ids.clear();
+        }
+        Ok(Some(batch))
     }
 
     pub fn record_signed(&mut self, id: RecordId) {
@@ -152,6 +181,10 @@ impl DeletionQueue {
 
 fn get_marker_keys(id: RecordId) -> [Key; 2] {
     [Table::QueuedRecord, Table::RequeuedRecord].map(|table| Key::new(table).with_record(id))
+}
+
+fn has_marker(key: Key, database: &mut Database) -> StorageResult<bool> {
+    Ok(database.storage.get(&key)?.is_some())
 }
 
 fn get_key(index: u64) -> Key {

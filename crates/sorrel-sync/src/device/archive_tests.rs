@@ -18,6 +18,20 @@ fn export_note(key: &RecoveryKey) -> Segment {
     segment.unwrap().unwrap()
 }
 
+/// Returns one segment for each record after `cursor`.
+fn export_records(
+    device: &mut Device<SharedStorage>,
+    key: &RecoveryKey,
+    mut cursor: Option<ArchiveCursor>,
+) -> Vec<Segment> {
+    let (key, mut segments) = (key.derive_archive_key(), Vec::new());
+    while let Some(segment) = (device.export_archive_segment(&key, cursor.as_ref(), 1)).unwrap() {
+        cursor = Some(segment.cursor.clone());
+        segments.push(segment);
+    }
+    segments
+}
+
 fn start_restore(storage: SharedStorage) -> ArchiveRestore<SharedStorage> {
     let config = DeviceConfig {
         name: String::new(),
@@ -76,6 +90,40 @@ fn restores_the_replacements_of_release_0_4_0_only_with_their_new_blobs() {
         assert_eq!(blobs, expected_blobs, "numbers={numbers:?}");
     }
     assert!(ArchiveCursor(read_file("cursor.bin")).is_readable(&key.derive_archive_key()));
+}
+
+#[test]
+fn restores_a_replaced_blob_unless_the_archive_has_each_new_pack() {
+    let (key, mut relay) = (create_recovery_key(1), TestRelay::default());
+    let mut process = relay.create_device(true);
+    let old_id = process.device.send(None, "old".into()).unwrap().id;
+    let mut segments = export_records(&mut process.device, &key, None);
+    let options = SendOptions {
+        replaces: vec![old_id],
+        ..SendOptions::default()
+    };
+    let items = vec![vec![0; 20_000].into(); 3];
+    process.device.send_packed(&items, &options).unwrap();
+    process.device.send(None, "message".into()).unwrap();
+    process.device.delete_blobs(&[]).unwrap();
+    relay.run_devices(&mut [&mut process]);
+    let cursor = segments[0].cursor.clone();
+    segments.extend(export_records(&mut process.device, &key, Some(cursor)));
+    assert_eq!(segments.len(), 6);
+
+    for (missing_index, is_expected) in [(1, true), (2, true), (3, true), (4, false)] {
+        let mut restore = start_restore(SharedStorage::default());
+        for (index, segment) in segments.iter().enumerate() {
+            if index != missing_index {
+                (restore.import_segment(&key, segment.data.to_vec())).unwrap();
+            }
+        }
+
+        let inbox = restore.finish().unwrap().read_inbox(None, 9).unwrap();
+
+        let is_restored = matches!(inbox[0].content, InboxContent::Blob { id, .. } if id == old_id);
+        assert_eq!(is_restored, is_expected, "missing_index={missing_index}");
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Stub {
             hash: record.id.position.hash,
             kind_and_length: record.header.kind_and_length,
             signature_prefix: record.header.get_signature_prefix(),
-            payload_hash_prefix: std::array::from_fn(|index| record.payload_hash[index]),
+            payload_hash_prefix: record.get_hash_prefix(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::keys::Alias;
+use super::keys::{Alias, HashPrefix};
 use super::packed::{load_first_page, load_page, pack_records};
 use super::stream::Stream;
 use crate::base::database::{Database, Key, PagedScan, Table};
@@ -154,6 +154,10 @@ impl StoredRecord {
             Table::Record if self.is_erased() => pack_records(std::slice::from_ref(self), database),
             _ => database.put(self.get_key(table), self),
         }
+    }
+
+    pub fn get_hash_prefix(&self) -> HashPrefix {
+        std::array::from_fn(|index| self.payload_hash[index])
     }
 
     pub fn has_payload(&self) -> bool {
