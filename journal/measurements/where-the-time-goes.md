@@ -8,3 +8,73 @@
 
 One machine cannot answer them: the load needs about 100 cores, and loopback has neither a round trip nor a cost per packet. In the [last run](peak-on-thirty-machines.md#third-run)
 30 load machines of 8 cores were the limit at 80,000 sends/s, so these runs have 42, and 30 nodes of 6 cores.
+
+## Method
+
+`scripts/fleet-run` with default settings and without LTO: 420,000 connected of 600,000 simulated devices, 84 gateways, and real TLS and fsync. `scripts/tabulate-fleet` prints the tables.
+Latencies are of blobs up to 24 KB. The machines are VMs with AMD EPYC vCPUs on shared hosts, and differ up to twofold in speed. Their network is a tunnel in user space, which takes about a core of each node's machine.
+Every run has other machines, so only its ratio to its own probe compares.
+
+**The limit** is measured, not computed. `scripts/probe-quorum` makes 5 sends a second from each load machine, with the workload's numbers of recipients and cells: to a coordinator, from there to one
+machine in each zone, an fsync, and back once every copy has a majority. It has no TLS, batching or store, and leaves a coordinator after a slow answer. *Without a zone* waits for both of the other zones instead.
+It runs beside the load, so it includes the queues that the relay's own packets cause. The stricter limit is the probe *before* the load. It is Python, which adds about a millisecond.
+
+## Before
+
+`workloads/zone-outage.toml` on "Wait for restarted gateways, and mark two intermittent known issues". It drained without a violation, and cost 136 core-hours. The probe before the load took 11 ms, and 43 at p99.
+
+| Phase | Confirmed/s | Confirm p50, p99; delivery p99, ms | Probe p50, p99, ms | Without a zone | Round trip p50, p99, ms | Fsync p50, p99, ms | Nodes + gateways, µs; disk, KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| steady-1 | 39763 | 66, 406; 432 | 30, 173 | 48, 449 | 8.0, 78.2 | 0.9, 25.7 | 663 + 432; 57 |
+| steady-2 | 40011 | 52, 399; 432 | 23, 111 | 32, 165 | 6.6, 62.5 | 0.8, 19.0 | 668 + 422; 68 |
+| zone-fails | 40064 | 81, 2490; 15663 | 17, 80 | 27, 191 | 5.0, 49.5 | 0.7, 14.8 | 648 + 467; 52 |
+| zone-down-1 | 39960 | 76, 963; 692 | 18, 110 | 31, 261 | 5.1, 61.0 | 0.7, 20.7 | 562 + 383; 52 |
+| zone-down-2 | 40039 | 60, 733; 1036 | 16, 84 | 25, 180 | 4.8, 50.7 | 0.7, 16.9 | 547 + 391; 56 |
+| zone-returns | 39899 | 63, 561; 573 | 26, 185 | 36, 300 | 6.2, 73.6 | 0.8, 26.1 | 1110 + 478; 141 |
+| catch-up | 39999 | 56, 258; 244 | 25, 104 | 37, 260 | 6.6, 56.5 | 0.8, 18.6 | 885 + 451; 104 |
+| 60k | 59474 | 63, 369; 383 | 25, 114 | 36, 189 | 7.1, 59.1 | 0.8, 15.6 | 601 + 338; 83 |
+| 80k | 79495 | 100, 987; 848 | 37, 158 | 51, 262 | 9.1, 74.6 | 0.8, 17.5 | 583 + 290; 76 |
+| 100k | 96378 | 155, 13631; 9503 | 44, 147 | 59, 200 | 10.9, 80.2 | 0.8, 14.8 | 565 + 264; 81 |
+
+| Phase | Confirm p50 of the load machines, ms: median, 90%, last | Their p99 | Median busy, % | The last: busy, steal, %; p99 of generator lag; of the probe, ms |
+| --- | --- | --- | --- | --- |
+| steady-1 | 61, 90, 279 | 196, 322, 1606 | 57 | 93, 68; 377; 794 |
+| steady-2 | 49, 70, 223 | 130, 266, 1417 | 54 | 95, 59; 455; 262 |
+| zone-fails | 78, 90, 840 | 2163, 2490, 12648 | 54 | 96, 60; 1163; 222 |
+| zone-down-1 | 71, 89, 367 | 807, 926, 3097 | 54 | 96, 62; 930; 214 |
+| zone-down-2 | 57, 67, 251 | 514, 811, 1884 | 52 | 95, 57; 651; 179 |
+| zone-returns | 59, 86, 324 | 272, 459, 1958 | 55 | 96, 58; 717; 288 |
+| catch-up | 54, 75, 152 | 156, 293, 684 | 56 | 93, 46; 260; 158 |
+| 60k | 58, 94, 202 | 154, 463, 918 | 62 | 85, 40; 315; 133 |
+| 80k | 92, 137, 375 | 692, 1294, 2056 | 73 | 97, 36; 696; 202 |
+| 100k | 137, 202, 905 | 11993, 18219, 23724 | 78 | 98, 33; 1065; 212 |
+
+| Phase | Node's thread, % of a CPU: median, 90%, most | User, kernel, run queue | Gateway links, peer links, store | Disk busy, % | Segments/s | Steal, %: median, 90%, most |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady-1 | 52, 59, 70 | 38, 13, 10 | 28, 0, 14 | 29 | 90514 | 21, 41, 57 |
+| steady-2 | 54, 64, 68 | 40, 15, 9 | 2, 0, 18 | 28 | 89220 | 14, 33, 43 |
+| zone-fails | 55, 59, 60 | 43, 13, 14 | 44, 0, 23 | 30 | 97506 | 10, 25, 39 |
+| zone-down-1 | 55, 58, 63 | 44, 11, 12 | 37, 0, 22 | 30 | 95788 | 10, 28, 51 |
+| zone-down-2 | 53, 58, 60 | 42, 11, 11 | 33, 0, 24 | 31 | 93395 | 9, 25, 31 |
+| zone-returns | 58, 65, 77 | 43, 14, 15 | 27, 28, 28 | 40 | 103537 | 12, 37, 50 |
+| catch-up | 55, 62, 64 | 42, 11, 12 | 25, 12, 27 | 36 | 87772 | 16, 38, 51 |
+| 60k | 61, 66, 70 | 48, 13, 12 | 33, 0, 29 | 30 | 114239 | 11, 34, 42 |
+| 80k | 55, 70, 74 | 47, 7, 17 | 39, 32, 35 | 38 | 144055 | 12, 34, 50 |
+| 100k | 59, 68, 82 | 53, 6, 19 | 43, 39, 42 | 39 | 178454 | 8, 30, 54 |
+
+Segments include those of the tunnel. The columns of a thread's CPU time leave out what the host stole: the node's thread spent 67% of the time in rounds.
+
+| Phase | Half of the machines had finished, s | 90% | The last |
+|---|---|---|---|
+| The returning zone's ten nodes catch up | 110 | 150 | 150 |
+| The drain: 180,000 dormant devices fetch 34 million copies | 61 | 64 | 69 |
+
+**The rate holds, also with the zone down, and up to 80,000 sends/s. The median is 2.2 times the probe's, and 5 to 6 times that of the idle machines. The p99 is 2.3 to 3.6 times the probe's, and 4 with the zone down.**
+
+- **Machines mostly wait.** No thread is saturated. A write takes 46 ms at the gateway, of which the quorum has 24. Each of those halves has one round trip of 7 ms, and the fsync takes 0.4. The rest is ticks, and threads that wait for a CPU.
+- **Our own load doubles the probe.** The round trip rises from 3 to 7 ms, and the hosts steal more from a VM that wakes often. So packets and wake-ups are latency too.
+- **The last machines are slower ones.** In every phase the worst load machine was over 85% busy, and up to 80,000 sends/s its host stole 36 to 68%. Its generators were up to a second late, and its probe was slow too.
+  Two or three such machines of 42 have more than 1% of the sends, so they set the p99 of the whole. The median machine's is 130 to 196 ms.
+- **Work that no send needs.** Without a fault, nodes ran 4,400 pulls and 20,000 comparisons a second. During the outage, gateways closed 735 connections a second to rebalance them. After it, repair ended within a minute, and the nodes then listed 3 to 5 million cells a second for another 80 s.
+
+My wrong guess was the node's single thread. Link threads keep it under 70% up to 80,000 sends/s, so lanes would gain nothing here. The work goes to the ticks, the packets and the needless work first, and to the instructions per send second.
