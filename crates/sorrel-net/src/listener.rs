@@ -26,6 +26,14 @@ pub struct BindError {
 ///
 /// `[::]` accepts both address families, or only IPv4 if the kernel has no IPv6.
 pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, BindError> {
+    bind_configured_listener(address, |_| {})
+}
+
+/// Accepted connections inherit the options that `configure` sets.
+pub(crate) fn bind_configured_listener(
+    address: SocketAddr,
+    configure: fn(&TcpSocket),
+) -> Result<TcpListener, BindError> {
     let listen = || {
         let mut address = address;
         if address.ip() == Ipv6Addr::UNSPECIFIED && TcpSocket::new_v6().is_err() {
@@ -36,6 +44,7 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, BindError> {
             // The default depends on `net.ipv6.bindv6only`.
             SockRef::from(&socket).set_only_v6(false)?;
         }
+        configure(&socket);
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
@@ -60,7 +69,7 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
     }
 }
 
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     match address {
         SocketAddr::V4(_) => TcpSocket::new_v4(),
         SocketAddr::V6(_) => TcpSocket::new_v6(),

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sorrel_net::event_loop::{EventLoop, QueueSender};
-use sorrel_net::link::{LinkAcceptor, LinkConnector};
+use sorrel_net::link::{LinkAcceptor, LinkConnector, bind_link_listener};
 use sorrel_net::listener::bind_listener;
 use sorrel_net::process::{
     listen_for_shutdown, raise_open_file_limit, run_main_future, spawn_thread,
@@ -99,7 +99,7 @@ async fn start_node(
     let connector = LinkConnector::new(&credentials.tls)?;
     sorrel_control::check_address_is_unused(config, &connector).await?;
     // Binding first keeps a second process with this configuration away from the data directory.
-    let listener = Arc::new(bind_listener(config.listen_address)?);
+    let listener = Arc::new(bind_link_listener(config.listen_address)?);
     serve_store(config, &credentials, &listener, shutdown, on_failure).await
 }
 

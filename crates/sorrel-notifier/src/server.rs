@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sorrel_net::config::load_toml;
-use sorrel_net::link::{Link, LinkAcceptor, LinkListener};
+use sorrel_net::link::{Link, LinkAcceptor, LinkListener, bind_link_listener};
 use sorrel_net::listener::bind_listener;
 use sorrel_net::metrics::{Health, serve_metrics};
 use sorrel_net::process::raise_open_file_limit;
@@ -69,7 +69,7 @@ impl Notifier {
         let setup = Setup::load(config)?;
         raise_open_file_limit()?;
         // First, so that a second process on this configuration does not rewrite the file.
-        let socket = bind_listener(config.listen_address)?;
+        let socket = bind_link_listener(config.listen_address)?;
         let metrics_socket = bind_listener(config.metrics_address)?;
         let max_count = config.limits.revocations.get();
         let revocations = Revocations::open(&config.revocations_file, max_count, get_today())

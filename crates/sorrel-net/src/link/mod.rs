@@ -5,6 +5,7 @@
 //! which frame type it may send. ALPN carries the protocol version, and tells control links from
 //! data links.
 
+mod congestion;
 mod frame_buffer;
 mod listener;
 mod sender;
@@ -24,6 +25,7 @@ use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::timeout;
 
+pub use congestion::bind_link_listener;
 pub use frame_buffer::FrameBuffer;
 pub use listener::LinkListener;
 pub use sender::{LinkSender, SendError};
@@ -196,7 +198,7 @@ impl LinkConnector {
             return Err(LinkError::Excluded);
         }
         let result = Link::from_handshake(async {
-            let stream = prepare_stream(TcpStream::connect(address).await?)?;
+            let stream = prepare_stream(congestion::connect_stream(address).await?)?;
             let server_name = role.to_server_name();
             TlsStream::connect(Arc::clone(config), server_name, stream).await
         })
