@@ -13,6 +13,10 @@ unexport MAKEFLAGS MFLAGS
 
 # Cargo locks its target directory, so each concurrent build needs its own.
 OWN_TARGET = $(if $(IS_CONCURRENT),CARGO_TARGET_DIR="$(CURDIR)/target/$@")
+# Tests of real processes have timeouts, so the builds beside them get a tenth of their CPU weight.
+LOW_PRIORITY := nice -n 10
+# Each of the two large suites saturates the machine. Together they would slow the tests by a factor of four.
+EXCLUSIVE := mkdir -p target && flock --close target/test-suites.lock
 # No step waits for the linters, so they leave the cores to the builds.
 CLIPPY := nice -n 19 cargo clippy --locked --all-targets
 PEER_DRIVER := --manifest-path benchmarks/peers/driver/Cargo.toml
@@ -39,15 +43,22 @@ lint-peer-driver:
 build-tests:
 	time cargo test --locked --no-run
 
+RUNNER := --config 'target."cfg(unix)".runner="$(CURDIR)/.ci/run-test-executable"'
 test-workspace: build-tests
-	time cargo test --locked --no-fail-fast
+	time { $(EXCLUSIVE) cargo test --locked --no-fail-fast $(RUNNER); }
 
 build-bindings: install-tools
-	time $(OWN_TARGET) .ci/$@
+	time $(OWN_TARGET) $(LOW_PRIORITY) .ci/$@
 
-install-tools lint-scripts lint-deployment check-promises test-operations test-unified-push test-bindings test-benchmarks \
-        build-releases test-regressions build-web test-web test-windows check-phones:
+build-releases build-web lint-scripts:
+	time $(LOW_PRIORITY) .ci/$@
+
+install-tools lint-deployment check-promises test-operations test-unified-push test-bindings test-benchmarks \
+        test-web test-windows check-phones:
 	time .ci/$@
+
+test-regressions:
+	time { $(EXCLUSIVE) .ci/$@; }
 
 # An expected failure shows its bug only if the same test passes without the trigger.
 test-controls:

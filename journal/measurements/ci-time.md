@@ -32,3 +32,18 @@ optimization of Clippy's dependencies; neither was timed by itself. Five test ex
 | One target directory for concurrent builds | Cargo locks it, so they would take turns. |
 | `cargo nextest`, which overlaps the test executables | The simulators would use every core beside the tests with real servers. It is the next step if 244 s become too long. |
 | No optimization of dependencies in the tests | They run real cryptography and storage. |
+
+## Timeouts under the load of the other steps
+
+**Problem.** With all steps at once, a test took three to four times as long as in a run of `test-regressions` alone. In one run, `cluster drain` and `cluster remove` exceeded the 120 s of two tests of `cluster`.
+
+| Condition for those two tests | Result |
+|---|---|
+| None | Both pass, the longer one in 64 s. Each of its first 256 moves waits 3 s for offers, 16 at a time. |
+| Two cores, shared with ten busy loops | Both pass, in 68 s |
+| 100 ms added to each fsync | Both fail as in CI. The leader starts 2 to 4 moves a second to the end, and no stall occurs. |
+
+So the cause is the disk's latency. The first guesses, a lack of CPU and a fault of the planner, were wrong.
+
+**Decision.** The executable `cluster` gets a private tmpfs, as each regression test has. Nodes on a real disk remain in `devices`, the server tests, the promise check and the documents' sessions.
+`test-workspace` and `test-regressions` take turns, and the builds that run beside tests have a niceness of 10. No limit or workload has changed.
