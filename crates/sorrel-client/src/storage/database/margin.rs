@@ -63,6 +63,16 @@ impl SqliteStorage {
         })
     }
 
+    /// Lets the open transaction use all pages that the file had at its start, also above `max_database_bytes`.
+    pub(super) fn exempt_free_pages(&self) {
+        self.transaction_size.update(|size| {
+            size.map(|size| TransactionSize {
+                initial_used_pages: size.initial_database_bytes / PAGE_BYTES,
+                ..size
+            })
+        });
+    }
+
     /// Precedes the write of a value.
     pub(super) fn admit_value(&self, value_bytes: u64) -> Result<(), StorageError> {
         if let Some(mut size) = self.transaction_size.get() {

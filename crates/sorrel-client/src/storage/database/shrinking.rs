@@ -42,7 +42,7 @@ impl SqliteStorage {
             match (self.can_erase_tail()?, exceeds_step) {
                 // The table's own pages must fit too.
                 (true, true) => {
-                    self.run_transaction(None, || self.insert_filler(STEP_PAGES - 2).map(drop))?
+                    self.run_filler_transaction(|| self.insert_filler(STEP_PAGES - 2))?;
                 }
                 (true, false) => self.shrink_with_erasure()?,
                 (false, true) => self.run_transaction(None, || self.vacuum_pages(STEP_PAGES))?,
@@ -70,7 +70,7 @@ impl SqliteStorage {
     }
 
     fn shrink_with_erasure(&self) -> Result<(), StorageError> {
-        let result = self.run_transaction(None, || {
+        let result = self.run_filler_transaction(|| {
             let initial_page_count = self.count_pages()?;
             self.release_filler(self.find_filler()?)?;
             self.insert_filler(initial_page_count.saturating_sub(self.count_pages()?))
@@ -80,12 +80,24 @@ impl SqliteStorage {
                 self.truncate_wal()?;
                 self.run_transaction(None, || self.release_filler(Some(rowid)))
             }
-            // The filler can exceed `max_database_bytes` by some pages.
+            // The filler can grow the file by some pages, beyond `max_database_bytes`.
             Err(StorageError::Full) => {
                 self.run_transaction(None, || self.release_filler(self.find_filler()?))
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Runs `write`, whose filler may take every free page. The file can exceed `max_database_bytes`, and a refused
+    /// filler would leave the earlier ones in it.
+    fn run_filler_transaction(
+        &self,
+        write: impl FnOnce() -> Result<i64, StorageError>,
+    ) -> Result<i64, StorageError> {
+        self.run_transaction(None, || {
+            self.exempt_free_pages();
+            write()
+        })
     }
 
     /// Occupies at least `page_count` pages, and returns the filler's row ID.
@@ -182,5 +194,23 @@ mod tests {
             }
         }
         assert!(step_count >= 3, "{step_count}");
+    }
+
+    #[test]
+    fn returns_all_space_of_a_file_above_max_database_bytes() {
+        const VALUE_BYTES: usize = 100_000;
+        for max_database_bytes in [1 << 20, 3 << 20, 4 << 20] {
+            let (directory, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+            let mut storage = SqliteStorage::create(directory.path(), "url", &options).unwrap();
+            storage.put(&[0], vec![7; 5 << 20].into()).unwrap();
+            storage.put(&[1], vec![1; VALUE_BYTES].into()).unwrap();
+            storage.delete(&[0]).unwrap();
+            storage.commit().unwrap();
+            storage.limit_size(Some(max_database_bytes)).unwrap();
+
+            storage.release_free_pages().unwrap();
+
+            assert!(storage.query_database_bytes().unwrap() < 2 * VALUE_BYTES as u64);
+        }
     }
 }
