@@ -4,8 +4,10 @@
 
 **Symptom.** A database with the pages of two commits was refused with SQLite's code 266, a failed read, on a healthy disk.
 
-**Cause.** `is_intact` in `structure_check.rs` makes that code. It does so if the report of SQLite's check says that it could not get a page, or if the thread's last error number is that of a read. Which of the two applied was not traced.
+**Cause.** `is_intact` took SQLite's report `Failed to read ptrmap` for a failed read. SQLite also gives it for an invalid entry of the pointer map. A torn copy has one if the map is from the earlier commit, and the later one has added a page.
 
-**Fix.** Open. The copy is refused either way.
+**Fix.** That report is damage if a second check repeats it, and neither has left the error number of a read.
 
-**Test.** `test_copy_with_pages_of_two_commits_is_refused`. It requires the refusal, and only the kind of the error is an expected failure, which is intermittent.
+**Cost.** Such a database is checked twice before its refusal.
+
+**Test.** `reports_an_invalid_pointer_map_entry_as_damage`, and `test_copy_with_pages_of_two_commits_is_refused`.

@@ -76,9 +76,8 @@ def checkpoint_log(database_path):
         connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
-@pytest.mark.known_issue("40.9", is_intermittent=True)
 def test_copy_with_pages_of_two_commits_is_refused(root, has_trigger, platform):
-    """The refusal is required. The known issue is that its error can be a failed read."""
+    """Bug 40.9."""
     phone, laptop = start_pair(root, "phone laptop", platform)
     notes, versions, entry_lists = create_notes(61), [], []
     for part in (notes[:60], notes[60:]):
@@ -100,9 +99,6 @@ def test_copy_with_pages_of_two_commits_is_refused(root, has_trigger, platform):
         find_database(phone).write_bytes(old_bytes[:offset] + new_bytes[offset:])
         if read_entries(find_database(phone)) not in entry_lists:
             errors[offset] = phone.run_command("status", check=False).stderr
-            # Unlike an assertion, this is no expected failure.
-            if "corrupt" not in errors[offset] and "Error code 266" not in errors[offset]:
-                pytest.fail(f"{offset=}: {errors[offset]}")
     assert all("corrupt" in error for error in errors.values()), errors
 
 
