@@ -3,7 +3,9 @@
 //! The cost of an update is its cache misses, so the layout is flat: one hash table of cells and one
 //! of mailboxes. Nothing is sorted until a flush or a scan needs it.
 
-use foldhash::HashSet;
+use std::sync::{Arc, Mutex};
+
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
@@ -13,6 +15,7 @@ use super::key_hasher::KeyHasher;
 use super::marker::Marker;
 use super::records::count_record_bytes;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
+use crate::executor::lock_mutex;
 use crate::{CellChange, CellKey, Record, Summary};
 
 pub(super) type Body = Box<[u8; CELL_BYTES]>;
@@ -32,6 +35,9 @@ pub(super) struct Memtable {
     /// Every append, including those of cells that have since been removed, and every removal of a
     /// cell from an older tier.
     links: Vec<ChangeLink>,
+    /// The long lists of appends that a scan has read, so that its next page need not read them again.
+    /// They are smaller than `links`. Only the store's owner locks it.
+    sorted_lists: Mutex<HashMap<MailboxId, SortedList>>,
     body_count: usize,
     /// The shard was deleted before these changes, so older memtables and runs are void.
     pub is_after_deletion: bool,
@@ -55,6 +61,19 @@ struct ChangeLink {
     previous_index: u32,
 }
 
+/// The sort keys of the list of [`ChangeLink`]s from `newest_index` on.
+struct SortedList {
+    newest_index: u32,
+    keys: Arc<Vec<u128>>,
+}
+
+/// The sort keys of a mailbox's live cells and of some removed ones. A key may repeat.
+pub(super) struct CellKeys {
+    pub sorted: Option<Arc<Vec<u128>>>,
+    /// The others: at most [`MAX_UNSORTED_KEYS`].
+    pub unsorted: Vec<u128>,
+}
+
 #[derive(Default)]
 pub(super) struct MemoryEntry {
     /// If set, the cell is live, and `marker` has expired.
@@ -74,6 +93,9 @@ pub(super) struct MailboxEditor<'a> {
 
 /// Ends a list of [`ChangeLink`]s.
 const NO_INDEX: u32 = u32::MAX;
+
+/// Each page of a scan reads up to this many [`ChangeLink`]s again.
+const MAX_UNSORTED_KEYS: usize = 256;
 
 /// Starts loading `body` into the cache.
 pub(super) fn prefetch_body(body: &Body) {
@@ -137,9 +159,35 @@ impl Memtable {
             .find_value(hasher.hash_mailbox(mailbox_id), mailbox_id)
     }
 
-    /// Returns the sort keys of a mailbox's live cells and of some removed ones, in no order.
-    pub fn iterate_cell_keys(&self, changes: &MailboxChanges) -> impl Iterator<Item = u128> {
-        (self.iterate_links(changes.newest_index)).map(|(_, cell_id)| to_sort_key(&cell_id))
+    /// `changes` are those of `mailbox_id`.
+    pub fn list_cell_keys(&self, mailbox_id: &MailboxId, changes: &MailboxChanges) -> CellKeys {
+        let mut sorted_lists = lock_mutex(&self.sorted_lists);
+        let sorted_index = sorted_lists.get(mailbox_id).map(|list| list.newest_index);
+        let capacity = sorted_index.map_or(changes.cell_count as usize, |_| 0);
+        let (mut unsorted, mut sorted) = (Vec::with_capacity(capacity), None);
+        for (index, cell_id) in self.iterate_links(changes.newest_index) {
+            // The links never reach `sorted_index` if the mailbox's list has since been emptied.
+            if Some(index) == sorted_index {
+                sorted = Some(sorted_lists[mailbox_id].keys.clone());
+                break;
+            }
+            unsorted.push(to_sort_key(&cell_id));
+        }
+        if unsorted.len() > MAX_UNSORTED_KEYS {
+            unsorted.sort_unstable();
+            let mut keys = std::mem::take(&mut unsorted);
+            if let Some(older_keys) = sorted {
+                keys = older_keys.iter().copied().merge(keys).collect();
+            }
+            keys.shrink_to_fit();
+            let list = SortedList {
+                newest_index: changes.newest_index,
+                keys: Arc::new(keys),
+            };
+            sorted = Some(list.keys.clone());
+            sorted_lists.insert(*mailbox_id, list);
+        }
+        CellKeys { sorted, unsorted }
     }
 
     /// Returns a mailbox's appends and its removals of older cells, newest first.
@@ -225,6 +273,7 @@ impl Memtable {
         self.mailboxes.drain_values(drop);
         self.links.shrink_to(2 * self.links.len());
         self.links.clear();
+        self.sorted_lists = Mutex::default();
         self.records.drain_values(drop);
         self.sealed_ids = HashSet::default();
         self.record_bytes = 0;
@@ -284,5 +333,36 @@ impl MailboxEditor<'_> {
                 .find_or_insert(hash, key, MemoryEntry::default, hash_key),
             self.hasher.summarize_cell(&self.mailbox_id, &cell_id),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha20Rng;
+
+    use super::*;
+    use crate::DigestKey;
+
+    #[test]
+    fn later_pages_read_only_the_newest_links_of_a_long_list() {
+        let hasher = KeyHasher::generate(DigestKey([1; 16]), &mut ChaCha20Rng::seed_from_u64(1));
+        let (mut memtable, mailbox_id) = (Memtable::default(), MailboxId([1; 16]));
+        let mut keys = (0..u128::MAX).rev();
+        let mut append_and_list = |cell_count| {
+            let mut editor = memtable.edit_mailbox(&hasher, mailbox_id, Summary::default);
+            for key in keys.by_ref().take(cell_count) {
+                editor.insert_cell(to_cell_id(key), Box::new([0; CELL_BYTES]));
+            }
+            let changes = *editor.changes;
+            let CellKeys { sorted, unsorted } = memtable.list_cell_keys(&mailbox_id, &changes);
+            let sorted = sorted.unwrap_or_default();
+            assert!(sorted.is_sorted());
+            (sorted.len(), unsorted.len())
+        };
+        assert_eq!(append_and_list(200), (0, 200));
+        assert_eq!(append_and_list(800), (1000, 0));
+        assert_eq!(append_and_list(200), (1000, 200));
+        assert_eq!(append_and_list(200), (1400, 0));
     }
 }

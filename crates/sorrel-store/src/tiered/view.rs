@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use sorrel_wire::aead::TAG_BYTES;
@@ -11,7 +12,7 @@ use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 use super::key_hasher::KeyHasher;
 use super::layer::Layer;
 use super::marker::Marker;
-use super::memtable::{Memtable, to_cell_id, to_sort_key};
+use super::memtable::{CellKeys, Memtable, to_cell_id, to_sort_key};
 use super::run::filter::FilterProbe;
 use super::run::format::{Entry, decode_entry};
 use super::run::page_cache::{PageCache, add_searches};
@@ -71,6 +72,10 @@ struct Scan<'a> {
 /// The keys of one tier's entries in ascending order. In a memtable a key may repeat.
 enum Candidates<'a> {
     Memory(BinaryHeap<Reverse<u128>>),
+    SortedMemory {
+        keys: Arc<Vec<u128>>,
+        indexes: Range<usize>,
+    },
     Run {
         run: &'a Run,
         layer_index: usize,
@@ -407,17 +412,20 @@ impl<'a> MailboxView<'a> {
         let mut scan = Scan::default();
         let mut layers = self.layers;
         for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
-            if let Some(changes) = memtable.find_mailbox(self.hasher, &self.mailbox_id) {
-                let keys = memtable
-                    .iterate_cell_keys(changes)
-                    .filter(|key| *key >= first_key);
-                scan.tiers
-                    .push((None, Candidates::Memory(keys.map(Reverse).collect())));
-                // The common case for an online device: its runs hold only tombstones and garbage.
-                if age == 0 && u64::from(changes.cell_count) == changes.summary.cell_count {
-                    layers = &[];
-                    break;
-                }
+            let Some(changes) = memtable.find_mailbox(self.hasher, &self.mailbox_id) else {
+                continue;
+            };
+            let CellKeys { sorted, unsorted } = memtable.list_cell_keys(&self.mailbox_id, changes);
+            let keys = unsorted.into_iter().filter(|key| *key >= first_key);
+            (scan.tiers).push((None, Candidates::Memory(keys.map(Reverse).collect())));
+            if let Some(keys) = sorted {
+                let indexes = keys.partition_point(|key| *key < first_key)..keys.len();
+                (scan.tiers).push((None, Candidates::SortedMemory { keys, indexes }));
+            }
+            // The common case for an online device: its runs hold only tombstones and garbage.
+            if age == 0 && u64::from(changes.cell_count) == changes.summary.cell_count {
+                layers = &[];
+                break;
             }
         }
         for (layer_index, layer) in layers.iter().enumerate().rev() {
@@ -456,12 +464,16 @@ impl Candidates<'_> {
         &mut self,
         page_cache: &mut PageCache,
     ) -> Result<Option<Candidate>, StoreError> {
+        let from_memory = |key| Candidate {
+            key,
+            is_cell: true,
+            layer_index: usize::MAX,
+        };
         Ok(match self {
-            Self::Memory(keys) => (keys.pop()).map(|Reverse(key)| Candidate {
-                key,
-                is_cell: true,
-                layer_index: usize::MAX,
-            }),
+            Self::Memory(keys) => keys.pop().map(|Reverse(key)| from_memory(key)),
+            Self::SortedMemory { keys, indexes } => {
+                indexes.next().map(|index| from_memory(keys[index]))
+            }
             Self::Run { indexes, .. } if indexes.start == indexes.end => None,
             Self::Run {
                 run,

@@ -16,6 +16,7 @@ mod merges;
 mod node;
 mod records;
 mod repairs;
+mod scans;
 mod simulation;
 mod space;
 mod transfers;
