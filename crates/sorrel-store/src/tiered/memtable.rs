@@ -72,6 +72,8 @@ pub(super) struct CellKeys {
     pub sorted: Option<Arc<Vec<u128>>>,
     /// The others: at most [`MAX_UNSORTED_KEYS`].
     pub unsorted: Vec<u128>,
+    /// False if every key is of a live cell, and the memtable removes no cell of an older tier.
+    pub has_removals: bool,
 }
 
 #[derive(Default)]
@@ -187,7 +189,13 @@ impl Memtable {
             sorted = Some(list.keys.clone());
             sorted_lists.insert(*mailbox_id, list);
         }
-        CellKeys { sorted, unsorted }
+        let key_count = sorted.as_ref().map_or(0, |keys| keys.len()) + unsorted.len();
+        CellKeys {
+            sorted,
+            unsorted,
+            has_removals: key_count > changes.cell_count as usize
+                || changes.newest_removal_index != NO_INDEX,
+        }
     }
 
     /// Returns a mailbox's appends and its removals of older cells, newest first.
@@ -355,7 +363,9 @@ mod tests {
                 editor.insert_cell(to_cell_id(key), Box::new([0; CELL_BYTES]));
             }
             let changes = *editor.changes;
-            let CellKeys { sorted, unsorted } = memtable.list_cell_keys(&mailbox_id, &changes);
+            let CellKeys {
+                sorted, unsorted, ..
+            } = memtable.list_cell_keys(&mailbox_id, &changes);
             let sorted = sorted.unwrap_or_default();
             assert!(sorted.is_sorted());
             (sorted.len(), unsorted.len())

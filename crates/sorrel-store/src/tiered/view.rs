@@ -67,6 +67,8 @@ struct Scan<'a> {
     tiers: Vec<(Option<Candidate>, Candidates<'a>)>,
     /// The layers that have only markers of the mailbox.
     marker_indexes: Vec<usize>,
+    /// A memtable may have removed a cell that `tiers` list.
+    has_memory_removals: bool,
 }
 
 /// The keys of one tier's entries in ascending order. In a memtable a key may repeat.
@@ -152,7 +154,10 @@ impl<'a> MailboxView<'a> {
         let Scan {
             mut tiers,
             marker_indexes,
+            has_memory_removals,
         } = self.open_scan(first_key)?;
+        // A search of a memtable would cost each listed cell a cache miss.
+        let memtables = (self.memtables).map(|memtable| memtable.filter(|_| has_memory_removals));
         page.cell_ids.reserve(limit.min(cell_count));
         let mut last_id = None;
         while page.cell_ids.len() < cell_count
@@ -175,7 +180,7 @@ impl<'a> MailboxView<'a> {
             }
             let cell_id = *last_id.insert(to_cell_id(key));
             if let Some(candidate) = newest.filter(|candidate| candidate.is_cell)
-                && self.is_live(candidate, &marker_indexes)?
+                && self.is_live(candidate, memtables, &marker_indexes)?
             {
                 page.cell_ids.push(cell_id);
             }
@@ -184,16 +189,17 @@ impl<'a> MailboxView<'a> {
     }
 
     /// Returns whether the newest of a scan's entries for a cell is live. Only the tiers whose markers
-    /// the scan omits can hide it: the memtables, and the layers at `marker_indexes`.
+    /// the scan omits can hide it: `memtables`, and the layers at `marker_indexes`.
     fn is_live(
         &mut self,
         candidate: Candidate,
+        memtables: [Option<&'a Memtable>; 2],
         marker_indexes: &[usize],
     ) -> Result<bool, StoreError> {
         let newer_indexes =
             (marker_indexes.iter().copied()).take_while(|index| *index > candidate.layer_index);
         Ok(
-            match self.locate_among(&to_cell_id(candidate.key), newer_indexes)? {
+            match self.locate_among(&to_cell_id(candidate.key), memtables, newer_indexes)? {
                 Location::Removed(_) => false,
                 Location::Memory(_) | Location::Run { .. } | Location::Absent => true,
             },
@@ -362,14 +368,15 @@ impl<'a> MailboxView<'a> {
     }
 
     fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
-        self.locate_among(cell_id, (0..self.layers.len()).rev())
+        self.locate_among(cell_id, self.memtables, (0..self.layers.len()).rev())
     }
 
-    /// Searches the memtables, and then the layers at `layer_indexes`.
+    /// Searches `memtables`, and then the layers at `layer_indexes`.
     #[inline]
     fn locate_among(
         &mut self,
         cell_id: &CellId,
+        memtables: [Option<&'a Memtable>; 2],
         layer_indexes: impl Iterator<Item = usize>,
     ) -> Result<Location<'a>, StoreError> {
         let key = CellKey {
@@ -377,7 +384,7 @@ impl<'a> MailboxView<'a> {
             cell_id: *cell_id,
         };
         let hash = self.hasher.hash_cell(&self.mailbox_id, cell_id);
-        for memtable in self.memtables.iter().flatten() {
+        for memtable in memtables.iter().flatten() {
             if let Some(entry) = memtable.entries.find_value(hash, &key) {
                 return Ok(entry
                     .body
@@ -415,7 +422,12 @@ impl<'a> MailboxView<'a> {
             let Some(changes) = memtable.find_mailbox(self.hasher, &self.mailbox_id) else {
                 continue;
             };
-            let CellKeys { sorted, unsorted } = memtable.list_cell_keys(&self.mailbox_id, changes);
+            let CellKeys {
+                sorted,
+                unsorted,
+                has_removals,
+            } = memtable.list_cell_keys(&self.mailbox_id, changes);
+            scan.has_memory_removals |= has_removals;
             let keys = unsorted.into_iter().filter(|key| *key >= first_key);
             (scan.tiers).push((None, Candidates::Memory(keys.map(Reverse).collect())));
             if let Some(keys) = sorted {
