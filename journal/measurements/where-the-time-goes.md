@@ -78,3 +78,33 @@ Segments include those of the tunnel. The columns of a thread's CPU time leave o
 - **Work that no send needs.** Without a fault, nodes ran 4,400 pulls and 20,000 comparisons a second. During the outage, gateways closed 735 connections a second to rebalance them. After it, repair ended within a minute, and the nodes then listed 3 to 5 million cells a second for another 80 s.
 
 My wrong guess was the node's single thread. Link threads keep it under 70% up to 80,000 sends/s, so lanes would gain nothing here. The work goes to the ticks, the packets and the needless work first, and to the instructions per send second.
+
+## The limits, before
+
+`workloads/limits.toml`, in which 40 groups of 50 make 2% of the sends and 20% more copies. The build has the stage metrics and the first changes of the store ("Name the new blobs in a replacement"). These hosts were quieter.
+It drained without a violation, and cost 69 core-hours. The probe before the load took 8 ms, and 26 at p99. The zone is silent in the phases `down-…`.
+
+| Phase | Confirmed/s | Confirm p50, p99; delivery p99, ms | Probe p50, p99, ms | Without a zone | Round trip p50, p99, ms | Fsync p50, p99, ms | Nodes + gateways, µs; disk, KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40k | 39781 | 42, 119; 122 | 16, 51 | 21, 67 | 4.3, 28.4 | 0.7, 11.2 | 595 + 361; 72 |
+| 60k | 59386 | 53, 168; 190 | 19, 57 | 25, 75 | 5.0, 30.6 | 0.7, 9.1 | 560 + 295; 82 |
+| 80k | 79716 | 70, 317; 2867 | 24, 69 | 33, 126 | 5.9, 41.3 | 0.8, 8.8 | 530 + 262; 82 |
+| recovery | 41229 | 36, 96; 101 | 16, 41 | 20, 67 | 4.0, 22.7 | 0.7, 7.5 | 719 + 380; 109 |
+| down-40k | 39920 | 58, 1876; 14877 | 13, 41 | 19, 62 | 3.5, 22.8 | 0.7, 6.3 | 642 + 410; 69 |
+| down-50k | 49730 | 61, 153; 125 | 13, 40 | 19, 62 | 3.8, 22.7 | 0.7, 6.8 | 516 + 311; 62 |
+| down-60k | 59714 | 70, 193; 179 | 14, 43 | 20, 61 | 4.1, 23.7 | 0.7, 6.6 | 474 + 282; 61 |
+| down-80k | 79195 | 117, 537; 6062 | 17, 55 | 25, 73 | 4.8, 29.2 | 0.7, 6.9 | 440 + 252; 59 |
+| down-recovery | 41033 | 48, 163; 200 | 14, 36 | 18, 59 | 3.7, 19.6 | 0.7, 5.9 | 596 + 353; 77 |
+
+| Phase | Node's thread, % of a CPU: median, 90%, most | User, kernel, run queue | In a round, waiting for the tick, for the disk, for input | Gateway links, peer links, store | Disk busy, % | Segments/s | Steal, %: median, 90%, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40k | 60, 66, 70 | 46, 15, 7 | 66, 11, 19, 1 | 0, 0, 14 | 20 | 102630 | 7, 33, 40 |
+| 60k | 59, 68, 73 | 47, 13, 11 | 71, 14, 14, 1 | 33, 0, 22 | 26 | 137454 | 8, 28, 40 |
+| 80k | 61, 67, 71 | 49, 12, 15 | 74, 13, 10, 0 | 38, 7, 28 | 29 | 171731 | 6, 32, 37 |
+| recovery | 48, 52, 54 | 36, 11, 9 | 50, 22, 16, 1 | 23, 0, 22 | 25 | 108793 | 6, 27, 37 |
+| down-40k | 53, 56, 57 | 43, 11, 14 | 64, 20, 16, 0 | 41, 3, 24 | 29 | 111221 | 5, 19, 35 |
+| down-50k | 58, 61, 64 | 47, 10, 15 | 72, 14, 14, 0 | 39, 0, 24 | 28 | 126233 | 4, 16, 32 |
+| down-60k | 63, 67, 68 | 53, 11, 15 | 75, 13, 12, 0 | 41, 0, 26 | 28 | 139997 | 4, 17, 19 |
+| down-80k | 62, 72, 80 | 57, 6, 20 | 82, 9, 10, 0 | 47, 31, 31 | 32 | 164725 | 5, 14, 22 |
+| down-recovery | 51, 56, 57 | 43, 9, 14 | 61, 21, 18, 0 | 33, 0, 25 | 32 | 108976 | 5, 18, 33 |
+
