@@ -6,6 +6,10 @@
 
 **Cause.** The salt now covers `replaces`.
 
-**Fix.** Open. The sender could use the old salt if it finds that hash. But the old hash does not say what the first blob replaced, and a wrong match is the loss of 30.2. A snapshot that arrives twice is the smaller harm.
+**Fix.** The old hash does not say what the first blob replaced, and a wrong match is the loss of 30.2. That needs a replaced blob which follows the first one. None does that the backup had before its original sent. So a directory of 0.4.0 that knows of no copy stores its heads at the upgrade. A keyed send that replaces only blobs up to them gets the old salt as an alias, and recipients look up both hashes.
 
-**Test.** `test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup`, an expected failure.
+**Cost.** A signature and 83 bytes for such a send, if it precedes the first drain after the upgrade or the directory has copies. No other send changes.
+
+**Open.** If the directory was or had a copy under 0.4.0, or a replaced blob has arrived since the upgrade or is from another member with copies, nothing proves that order. The snapshot then arrives twice, which is the smaller harm.
+
+**Test.** `test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup`, whose case "restored twice" is an expected failure, and `test_backup_of_release_0_4_0_returns_to_a_version_of_its_original`.

@@ -6,6 +6,8 @@
 
 **Cause.** `accept_deletion` indexes a listed blob only if it is not applied.
 
-**Fix.** Open. Indexing an applied one too is not enough: an app that deletes only a `Duplicate` would then hide the blob that it has kept.
+**Fix.** A deletion looks up the hash of each listed blob, applied or not. So [a deletion of either blob ends both](../decisions/repetitions-of-deleted-blobs.md#telling-the-app).
 
-**Test.** `test_repetition_before_first_blob.py`, an expected failure.
+**Cost.** One more lookup for each listed blob. An app that deletes only a `Duplicate` now hides the first blob on every device, where it did so only on some.
+
+**Test.** `test_repetition_before_first_blob.py`, and `repetitions::deletion_of_either_blob_ends_both_also_after_a_prune`.

@@ -20,7 +20,7 @@ F is the first blob, D its deletion, and R the repetition.
 | A device has D before R. | D indexes the hash of F, so R is a `Duplicate`. |
 | R's sender has D. | It signs D again before R, so the order of its stream gives the first case. Recipients of 0.4.0 accept that record. A mark in R's trailer would be malformed for them. |
 | R overtakes D, and the app reads later. | R's entry is a `Duplicate` from D's arrival on. Without this, a new device showed R in 3 of 6 runs: D waits one round trip for its check. |
-| R's sender lacks D, and an app reads R before D arrives. | Open. R counts as a send that is concurrent with the deletion. |
+| R's sender lacks D, and an app reads R before D arrives. | The app shows R until D arrives, and is [then told](#telling-the-app). |
 
 The second rule has two exceptions, which then fall under the last two. A sender that recovers from relay data loss signs no deletion, because R would wait for dormant members behind it. A *replacement* is not signed again, because a restore could then erase F without its new version; R is then an old version, which the next snapshot replaces. The argument below does not cover those two.
 
@@ -37,3 +37,18 @@ So R stays, which loses nothing. The app knows its keys, and the guide tells it 
 - The third rule fails if F arrives between R and D ([55.2](../bugs/bug-55.2-repetition-before-the-first-blob-stays.md)). The oracle's `is_concurrent_repetition` excuses that too.
 - The argument omits telling the app. An appended entry that reclassifies R as a `Duplicate` is right for both kinds of keys. It was not built.
 - The guide's workaround needs an app that reads a `Duplicate`. If F arrives only as `Erased`, none may.
+
+## Telling the app
+
+That entry is now built, as `LateDuplicate`. It covers the two exceptions too, and R's own sender.
+
+| Option | Result |
+|---|---|
+| A second `Duplicate` entry for R. | Rejected on paper. An app whose keys are a counter would show R twice. |
+| R's ID in D's `Deletion` entry. | Rejected on paper. That app would lose a message which nobody has deleted. |
+| The deleter also lists the repetitions that it has. | Rejected on paper, for the same reason, and it may lack R. |
+| **A new kind of entry, which erases nothing.** | Built. It states a fact that the hashes prove, and the app decides. |
+
+**Deleting only the `Duplicate`.** The objection to [55.2](../bugs/bug-55.2-repetition-before-the-first-blob-stays.md) was that this would hide the blob which the app has kept. But it already did: on R's sender, on each device that had applied R first, and on each later one. Devices do not agree on which blob is the first, so the only rule with one view is that a deletion of either ends both.
+
+The oracle's `is_concurrent_repetition` is gone, and "diverged repetition" now also covers a device's own blobs.

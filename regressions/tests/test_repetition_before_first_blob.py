@@ -1,15 +1,13 @@
 """An app that reads after a deletion has arrived gets no repetition of the deleted blob."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Session, create_group, decode_blobs, select_events, sync_devices
 from harness.processes import require_condition
 
 
-@pytest.mark.known_issue("55.2")
 def test_repetition_that_overtakes_the_first_blob_is_not_shown(root, has_trigger):
-    """The trigger is that the tablet applies the repetition before the first blob."""
+    """Bug 55.2. The trigger is that the tablet applies the repetition before the first blob."""
     cluster = Cluster(root).start_all()
     phone, tablet = create_group(cluster, "phone tablet")
     backup = phone.copy_directory("backup")
@@ -34,4 +32,9 @@ def test_repetition_that_overtakes_the_first_blob_is_not_shown(root, has_trigger
     require_condition(
         lambda: select_events(tablet.receive_synced_inbox(), "deletion"), "no deletion arrives"
     )
-    assert decode_blobs(tablet.receive_synced_inbox()) == [b"earlier"]
+    inbox = tablet.receive_synced_inbox()
+    assert decode_blobs(inbox) == [b"earlier"]
+    # An app that has read the repetition as a blob learns of it too.
+    repetition_ids = [event["id"] for event in select_events(inbox, "duplicate")]
+    late_ids = [event["id"] for event in select_events(inbox, "late_duplicate")]
+    assert late_ids == (repetition_ids if has_trigger else [])

@@ -237,23 +237,82 @@ def test_snapshot_that_follows_the_backup_pins_the_edits_of_the_copy(root, has_t
     assert {b"snapshot", b"edit"} <= set(decode_blobs(inbox)), inbox
 
 
-@pytest.mark.known_issue("51.6")
+@pytest.mark.parametrize(
+    "case",
+    [
+        "synced first",
+        "sent first",
+        "sent after another blob",
+        pytest.param("restored twice", marks=pytest.mark.known_issue("51.6")),
+    ],
+)
 def test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup(
-    root, has_trigger, fourth_release
+    root, has_trigger, fourth_release, case
 ):
     """Bug 51.6."""
     cluster = Cluster(root, program=fourth_release).start_all()
-    phone, laptop = devices = create_group(cluster, "phone laptop")
+    phone, laptop = create_group(cluster, "phone laptop")
+    earlier_backup = phone.copy_directory("earlier-backup")
     first_id = send_blob(phone, b"version 1", "--retain")
+    if case == "restored twice":
+        sync_devices([earlier_backup, laptop], 3)
+        phone = earlier_backup
     backup = phone.copy_directory("backup")
     arguments = ["--retain", "--key=edit-2", f"--replaces={first_id}"]
     send_blob(phone, b"version 2", *arguments)
-    sync_devices(devices, 2)
+    sync_devices([phone, laptop], 2)
     if has_trigger:
         cluster.upgrade_program()
 
-    sync_devices([backup, laptop], 3)
+    if case == "sent after another blob":
+        cluster.stop_processes(*cluster.gateways)
+        backup.run_command("send", "--timeout=1s", data=b"message", check=False)
+        backup.run_command("send", "--timeout=1s", *arguments, data=b"version 2", check=False)
+        cluster.start_processes(*cluster.gateways)
+        cluster.wait_until_healthy()
+    elif case != "sent first":
+        sync_devices([backup, laptop], 3)
     send_blob(backup, b"version 2", *arguments)
 
     inbox = laptop.receive_synced_inbox()
     assert decode_blobs(inbox).count(b"version 2") == 1, inbox
+
+
+@pytest.mark.parametrize("is_restored_first", [False, True])
+def test_backup_of_release_0_4_0_returns_to_a_version_of_its_original(
+    root, fourth_release, is_restored_first
+):
+    """Bug 30.2 must not return. The backup's blob replaces one that has replaced its key and bytes."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    first_id = send_blob(phone, b"version 1", "--retain")
+    backup = phone.copy_directory("backup")
+    arguments = ["--retain", "--key=hash-of-version-2"]
+    second_id = send_blob(phone, b"version 2", *arguments, f"--replaces={first_id}")
+    laptop.receive_synced_inbox()
+    third_id = send_blob(laptop, b"version 3", "--retain", f"--replaces={second_id}")
+    laptop.run_command("delete")
+    if is_restored_first:
+        sync_devices([backup, laptop], 3)
+    cluster.upgrade_program()
+    sync_devices([backup, laptop], 3)
+
+    send_blob(backup, b"version 2", *arguments, f"--replaces={third_id}", f"--replaces={first_id}")
+
+    assert decode_blobs(laptop.receive_synced_inbox())[-1] == b"version 2"
+
+
+def test_backup_of_release_0_4_0_repeats_a_replacement_from_after_the_upgrade(root, fourth_release):
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    first_id = send_blob(phone, b"version 1", "--retain")
+    backup = phone.copy_directory("backup")
+    cluster.upgrade_program()
+    sync_devices(devices, 2)
+    arguments = ["--retain", "--key=edit-2", f"--replaces={first_id}"]
+    send_blob(phone, b"version 2", *arguments)
+    sync_devices([backup, laptop], 3)
+
+    send_blob(backup, b"version 2", *arguments)
+
+    assert decode_blobs(laptop.receive_synced_inbox()).count(b"version 2") == 1

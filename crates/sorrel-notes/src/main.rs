@@ -259,7 +259,9 @@ async fn receive_changes(client: &Client, database: &Database) -> Result<usize> 
                 // Each of its changes follows as `Backfill` or `Lost`.
                 InboxContent::Deferred { .. } => continue,
                 // A change is deleted only with its replacement.
-                InboxContent::Erased { .. } | InboxContent::Deletion { .. } => continue,
+                InboxContent::Erased { .. }
+                | InboxContent::Deletion { .. }
+                | InboxContent::LateDuplicate { .. } => continue,
                 InboxContent::Lost {
                     sender,
                     first_seq,

@@ -123,6 +123,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         SkippedCopies,
         AdderWait,
         WasCopied,
+        UpgradeHeads,
         UnreportedDeletions,
     ]
 };
@@ -208,6 +209,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::AnswerAttachments => {
             assert_tagged_samples::<ByDevice<delivery::transfers::Attachments>>
         }
+        Singleton::UpgradeHeads => Fixtures::assert_samples::<history::UpgradeHeads>,
         Singleton::SkippedCopies => Fixtures::assert_samples::<delivery::outbox::SkippedCopies>,
         Singleton::AdderWait => Fixtures::assert_samples::<Option<device::components::AdderWait>>,
         Singleton::DeletionQueue => {

@@ -95,6 +95,8 @@ async function showInbox(client) {
       showMessage(content, (await client.getDeviceName(content.sender)) ?? content.sender);
     } else if (content.type === "deletion") {
       removeMessages(content.ids);
+    } else if (content.type === "lateDuplicate") {
+      removeMessages([content.id]);
     } else if (content.type === "lost" || content.type === "lostHistory") {
       showError("Some earlier messages are lost");
     }

@@ -81,6 +81,7 @@ convert_enum! { InboxContent {
     Deletion { sender, seq, ids, is_replacement },
     Backfill { id, sender, seq, data, may_be_duplicate },
     Duplicate { id, sender, seq, data, first },
+    LateDuplicate { id, sender, seq, first, is_replacement },
     Lost { sender, first_seq, last_seq },
     LostHistory { cause },
 }}

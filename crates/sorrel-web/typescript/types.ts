@@ -102,6 +102,8 @@ export type InboxContent =
   | ({ type: "backfill"; mayBeDuplicate: boolean } & StoredBlob)
   /** A restored sender has repeated the key and the bytes of the blob `first`. */
   | ({ type: "duplicate"; first: BlobId } & StoredBlob)
+  /** The blob `id`, which the app has read or sent, repeats the deleted or replaced blob `first`. */
+  | { type: "lateDuplicate"; id: RecordId; sender: DeviceId; seq: number; first: BlobId; isReplacement: boolean }
   /** Blobs that no member can supply. */
   | ({ type: "lost" } & BlobRange)
   /** An unknown number of blobs is missing, possibly none. */

@@ -30,6 +30,7 @@ mod redeposits;
 mod removals;
 mod removed_deleters;
 mod repair;
+mod repetitions;
 mod restores;
 mod rewinds;
 mod schedules;

@@ -118,6 +118,13 @@ impl FromStr for RecordId {
     }
 }
 
+impl From<RecordId> for BlobId {
+    fn from(id: RecordId) -> Self {
+        let (sender, seq) = (id.author, id.position.seq);
+        Self { sender, seq }
+    }
+}
+
 impl RecordId {
     pub(crate) fn is_within_limits(&self) -> bool {
         (1..=MAX_SEQ).contains(&self.position.seq)

@@ -169,13 +169,13 @@ impl DeletionQueue {
     /// Lists the own deletions that do not satisfy `is_sent`.
     pub fn list_unsent_ids(&self, is_sent: impl Fn(BlobId) -> bool) -> Vec<RecordId> {
         let ids = self.stored.unsent_ids.iter().copied();
-        ids.filter(|&id| !is_sent(get_blob_id(id))).collect()
+        ids.filter(|&id| !is_sent(id.into())).collect()
     }
 
     /// Returns each own deletion once, when it satisfies `is_sent`.
     pub fn pop_sent(&mut self, is_sent: impl Fn(BlobId) -> bool) -> Option<RecordId> {
         let id = *self.stored.unsent_ids.front()?;
-        is_sent(get_blob_id(id)).then(|| self.stored.unsent_ids.pop_front())?
+        is_sent(id.into()).then(|| self.stored.unsent_ids.pop_front())?
     }
 }
 
@@ -189,9 +189,4 @@ fn has_marker(key: Key, database: &mut Database) -> StorageResult<bool> {
 
 fn get_key(index: u64) -> Key {
     Key::new(Table::DeletionQueue).with_integer(index)
-}
-
-fn get_blob_id(id: RecordId) -> BlobId {
-    let (sender, seq) = (id.author, id.position.seq);
-    BlobId { sender, seq }
 }

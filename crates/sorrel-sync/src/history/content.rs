@@ -105,6 +105,22 @@ pub enum InboxContent {
         /// Why there is no proof.
         cause: LossCause,
     },
+    /// A blob that the app has read or sent is a `Duplicate` of a deleted one, so other devices do not show it.
+    ///
+    /// An app whose keys identify a change treats it as deleted. An app whose keys are a counter ignores this entry.
+    /// It can come more than once.
+    LateDuplicate {
+        /// That of the `Blob`, the `Backfill` or the own blob. This device still has its bytes.
+        id: RecordId,
+        /// The device that sent it.
+        sender: DeviceId,
+        /// As in `Blob`.
+        seq: u64,
+        /// The deleted blob with the same idempotency key, bytes and `replaces`.
+        first: BlobId,
+        /// As in the `Deletion` of `first`.
+        is_replacement: bool,
+    },
 }
 
 /// The stored form of [`InboxContent`].
@@ -149,6 +165,11 @@ pub(crate) enum StoredContent {
     PrunedDeletion {
         id: RecordId,
     },
+    LateDuplicate {
+        id: RecordId,
+        first: BlobId,
+        is_replacement: bool,
+    },
 }
 
 impl InboxContent {
@@ -159,6 +180,7 @@ impl InboxContent {
             | Self::Deferred { sender, .. }
             | Self::Backfill { sender, .. }
             | Self::Duplicate { sender, .. }
+            | Self::LateDuplicate { sender, .. }
             | Self::Erased { sender, .. }
             | Self::Deletion { sender, .. }
             | Self::Lost { sender, .. } => Some(sender),
@@ -189,6 +211,7 @@ impl StoredContent {
             | Self::LostBranch { .. }
             | Self::UnsizedLoss(_)
             | Self::PrunedDeletion { .. }
+            | Self::LateDuplicate { .. }
             | Self::Deferred { .. } => None,
         }
     }
@@ -261,6 +284,17 @@ impl StoredContent {
                     is_replacement: list.is_replacement,
                 }
             }
+            Self::LateDuplicate {
+                id,
+                first,
+                is_replacement,
+            } => InboxContent::LateDuplicate {
+                id,
+                sender: id.author,
+                seq: id.position.seq,
+                first,
+                is_replacement,
+            },
             Self::LostHistory => InboxContent::LostHistory {
                 cause: LossCause::Unrecorded,
             },
@@ -333,6 +367,12 @@ impl fmt::Debug for InboxContent {
                 formatter,
                 "Deletion({sender:?}, seq={seq}, id_count={})",
                 ids.len()
+            ),
+            Self::LateDuplicate {
+                sender, seq, first, ..
+            } => write!(
+                formatter,
+                "LateDuplicate({sender:?}, seq={seq}, first={first:?})"
             ),
             Self::LostHistory { cause } => write!(formatter, "LostHistory({cause:?})"),
         }

@@ -128,6 +128,19 @@ impl StoredRecord {
         }
     }
 
+    /// Loads a record that is applied or is an orphan, and says which.
+    pub fn load_with_table(
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<Option<(Self, Table)>> {
+        for table in [Table::Record, Table::Orphan] {
+            if let Some(record) = Self::load(table, id, database)? {
+                return Ok(Some((record, table)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Loads a record that other stored data refers to.
     pub fn load_applied(id: RecordId, database: &mut Database) -> StorageResult<Self> {
         let record = Self::load(Table::Record, id, database)?;

@@ -64,8 +64,8 @@ pub enum DeviceCommand {
     /// "retain": true and "replaces": ["ID"], or {"op": "delete", "ids": ["ID"]}
     ///
     /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, deferred,
-    /// backfill, duplicate, erased, deletion, lost, waiting, synced, member_added, member_removed,
-    /// change_rejected, restored, removed, forked, upgrade_conflict or error.
+    /// backfill, duplicate, late_duplicate, erased, deletion, lost, waiting, synced, member_added,
+    /// member_removed, change_rejected, restored, removed, forked, upgrade_conflict or error.
     Run(RunArguments),
     /// Delete old inbox entries, and the blobs that every member has received.
     ///

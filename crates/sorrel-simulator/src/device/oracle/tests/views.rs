@@ -122,21 +122,38 @@ fn rejects_views_that_differ() {
 }
 
 #[test]
-fn excuses_only_a_repetition_whose_sender_has_lacked_the_deletion() {
-    for follows_deletion in [false, true] {
-        let kinds = list_violated_kinds(|oracle| {
+fn rejects_a_repetition_of_a_deleted_blob_that_only_its_sender_or_a_reader_shows() {
+    for device in [AUTHOR, READER] {
+        assert_violated_kind("diverged repetition", |oracle| {
             oracle.blobs[MESSAGE.0].key = oracle.blobs[OLD_VERSION.0].key;
-            oracle.blobs[MESSAGE.0].follows_deletion = follows_deletion;
-            oracle.installations[AUTHOR.0]
-                .app
-                .shown_blobs
-                .remove(&MESSAGE);
+            (oracle.installations[device.0].app.shown_blobs).remove(&MESSAGE);
         });
-        assert_eq!(
-            kinds.contains(&"diverged repetition".into()),
-            follows_deletion
-        );
     }
+}
+
+#[test]
+fn rejects_a_late_duplicate_without_such_a_deletion_of_the_same_call() {
+    let oracle = &mut replace_version().oracle;
+    let is_accepted = |oracle: &mut Oracle, first: BlobId, is_replacement| {
+        let id = oracle.blobs[MESSAGE.0].record_id;
+        let content = InboxContent::LateDuplicate {
+            id,
+            sender: id.author,
+            seq: id.position.seq,
+            first: oracle.blobs[first.0].record_id.into(),
+            is_replacement,
+        };
+        let cursor = oracle.get_app(READER).cursor.unwrap();
+        (oracle.check_inbox_entry(READER, &InboxEntry { cursor, content })).is_ok()
+    };
+
+    assert!(!is_accepted(oracle, OLD_VERSION, true));
+    for blob in [OLD_VERSION, UNEXPORTED_MESSAGE] {
+        oracle.blobs[blob.0].key = oracle.blobs[MESSAGE.0].key;
+    }
+    assert!(is_accepted(oracle, OLD_VERSION, true));
+    assert!(!is_accepted(oracle, OLD_VERSION, false));
+    assert!(!is_accepted(oracle, UNEXPORTED_MESSAGE, true));
 }
 
 #[test]
