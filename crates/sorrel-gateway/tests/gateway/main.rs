@@ -5,6 +5,7 @@ mod bad_input;
 mod bulk_writes;
 mod distances;
 mod harness;
+mod idle_workers;
 mod input;
 mod lifecycle;
 mod notifier;
