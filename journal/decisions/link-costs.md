@@ -1,4 +1,4 @@
-# What a link costs: congestion control and ciphers
+# What a link costs: congestion control, ciphers and threads
 
 Measured on a shared VM with 32 Zen 5 vCPUs, at a load average of 40 to 160.
 
@@ -35,3 +35,23 @@ Nanoseconds to seal with AES-256-GCM, in the cache. The Zen 3 figures are from [
 
 Neither wins on both, so the CPU decides: with AVX-512 and VAES, links and the store's log use AWS-LC. Channels, runs and devices' connections have short inputs, and keep ring.
 AES-128 was at most 10% faster, and was rejected.
+
+## Idle workers
+
+In the [run on 30 machines](../measurements/where-the-time-goes.md), one worker of each gateway had all connections and took 16 to 18% of a CPU. The three others took 0.5 to 0.7% each,
+which is a tenth of the gateway, and made over 200 of its 720 rounds a second. A worker ticked every 10 ms unless all its nodes were *ready*, and among 30 nodes one is nearly always avoided as slow.
+An idle worker samples a node every 10 s, so that lasted. Avoidance only affects requests, so it no longer keeps the worker awake. A node without a link or with an unanswered ping still does.
+
+The search for a node by its ID took 1.4% of the same gateways, because each round looks up every link twice and each step touched another node's cache line. It now searches the IDs alone.
+
+## When links get a thread
+
+In that run's steady minutes, 13 nodes always had a thread for the gateways' links, 8 never, and 9 at times. On those 9, the node's thread took a median of 59% of a CPU alone, and 47% + 31% with the
+link thread. So three fifths of that thread were overhead. The comparison is confounded, since a busy host both starts the thread and inflates CPU time.
+
+Three busy samples of 100 ms started it, which a stall of the host provides. It ended only after 2 s in which no sample of both threads together reached 72%, and its own overhead kept that sum at 78%.
+Now both rules use a load that is smoothed over about 0.8 s, and the link thread counts by half. A second run confirms that share: 60% alone, and 48% + 23% with the thread.
+
+**My wrong guess** was that such a thread is only a cost. In that second run it halved the node's rounds, and the median confirm at 40,000 sends/s was 36 ms with it and 42 without. So the threshold
+of the smoothed load is 70%, not 80%. A lower one would buy those 6 ms with a sixth more CPU on the fleet, and would also start threads on three half-idle nodes. From 55%, a saturated node gets its thread
+after 0.4 s instead of 0.3, and from idle after 1 s. The new rule was tested on sequences of samples; its own gain in CPU was not measured.

@@ -7,15 +7,22 @@ use sorrel_relay::NodeConfig;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A further thread starts after this many consecutive busy samples.
+/// The weight of a sample in the smoothed loads. A burst or a stall of the host then starts no thread.
+const SMOOTHING_FACTOR: f64 = 0.125;
+
+/// A further thread starts after this many consecutive busy samples, if the smoothed load is high too.
 const BUSY_SAMPLE_COUNT: u32 = 3;
 
-/// The last thread ends after this many consecutive samples in which it and the node's thread together
-/// were below [`RETURN_FACTOR`] of the threshold.
+/// The last thread ends after this many consecutive samples in which the node's thread, with that
+/// thread's links, would have had a smoothed load below [`RETURN_FACTOR`] of the threshold.
 const QUIET_SAMPLE_COUNT: u32 = 20;
 const RETURN_FACTOR: f64 = 0.9;
 
-const DEFAULT_PERCENT: u8 = 80;
+/// The share of a link thread's CPU time that its links would take on the node's thread. The rest is for
+/// wake-ups, further polls and cache misses (`journal/decisions/link-costs.md`).
+const RETURNED_SHARE: f64 = 0.5;
+
+const DEFAULT_PERCENT: u8 = 70;
 
 const GROUP_COUNT: usize = 2;
 
@@ -26,6 +33,9 @@ pub struct OffloadPolicy {
     thread_count: usize,
     sampled_at: Duration,
     node_cpu_time: Duration,
+    smoothed_load: f64,
+    /// As it would be without the last link thread.
+    smoothed_combined_load: f64,
     busy_count: u32,
     quiet_count: u32,
 }
@@ -53,12 +63,19 @@ impl OffloadPolicy {
     ) -> usize {
         let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
         let node_time = node_cpu_time - std::mem::replace(&mut self.node_cpu_time, node_cpu_time);
-        let is_busy = node_time.div_duration_f64(elapsed) >= self.threshold;
-        let is_quiet =
-            (node_time + worker_time).div_duration_f64(elapsed) < self.threshold * RETURN_FACTOR;
+        let load = node_time.div_duration_f64(elapsed);
+        let combined_load = load + worker_time.div_duration_f64(elapsed) * RETURNED_SHARE;
+        self.smoothed_load += (load - self.smoothed_load) * SMOOTHING_FACTOR;
+        self.smoothed_combined_load +=
+            (combined_load - self.smoothed_combined_load) * SMOOTHING_FACTOR;
+        let is_busy = load >= self.threshold;
+        let is_quiet = self.smoothed_combined_load < self.threshold * RETURN_FACTOR;
         self.busy_count = u32::from(is_busy) * self.busy_count.saturating_add(1);
         self.quiet_count = u32::from(is_quiet) * self.quiet_count.saturating_add(1);
-        if self.busy_count >= BUSY_SAMPLE_COUNT && self.thread_count < self.max_thread_count {
+        if self.busy_count >= BUSY_SAMPLE_COUNT
+            && self.smoothed_load >= self.threshold
+            && self.thread_count < self.max_thread_count
+        {
             (self.thread_count, self.busy_count) = (self.thread_count + 1, 0);
         } else if self.quiet_count >= QUIET_SAMPLE_COUNT && self.thread_count > 0 {
             (self.thread_count, self.quiet_count) = (self.thread_count - 1, 0);
@@ -74,6 +91,8 @@ impl OffloadPolicy {
             thread_count: 0,
             sampled_at: Duration::ZERO,
             node_cpu_time: Duration::ZERO,
+            smoothed_load: 0.0,
+            smoothed_combined_load: 0.0,
             busy_count: 0,
             quiet_count: 0,
         }
@@ -101,30 +120,47 @@ mod tests {
         policy.thread_count
     }
 
-    #[test]
-    fn starts_threads_quickly_and_keeps_them_while_their_work_would_not_fit() {
-        let mut policy = OffloadPolicy::from_limits(70, 8);
-        for (sample_count, percents, expected_count) in [
-            (100, [69, 0], 0),
-            (2, [100, 0], 0),
-            (1, [10, 0], 0),
-            (3, [75, 0], 1),
-            (100, [45, 30], 1),
-            (100, [95, 60], 2),
-            (19, [30, 20], 2),
-            (1, [30, 20], 1),
-            (20, [30, 20], 0),
-        ] {
+    /// Each step is a number of samples, their percentages, and the number of link threads after them.
+    fn assert_thread_counts(steps: &[(u32, [u32; 2], usize)]) {
+        let mut policy = OffloadPolicy::from_limits(80, 8);
+        for (index, &(sample_count, percents, expected_count)) in steps.iter().enumerate() {
             let thread_count = record_samples(&mut policy, sample_count, percents);
-            assert_eq!(thread_count, expected_count, "percents={percents:?}");
+            assert_eq!(thread_count, expected_count, "index={index}");
         }
+    }
+
+    #[test]
+    fn starts_threads_within_a_second_and_keeps_them_while_their_work_would_not_fit() {
+        assert_thread_counts(&[
+            (100, [79, 0], 0),
+            (2, [100, 0], 0),
+            (100, [55, 0], 0),
+            (7, [100, 0], 1),
+            (100, [55, 44], 1),
+            (100, [95, 60], 2),
+            (20, [30, 20], 2),
+            (10, [30, 20], 1),
+            (20, [30, 20], 0),
+        ]);
+    }
+
+    #[test]
+    fn a_burst_neither_starts_nor_keeps_a_thread() {
+        assert_thread_counts(&[
+            (100, [55, 0], 0),
+            (5, [100, 0], 0),
+            (2, [100, 0], 1),
+            (15, [48, 31], 1),
+            (1, [75, 40], 1),
+            (15, [48, 31], 0),
+        ]);
     }
 
     #[test]
     fn starts_no_more_threads_than_there_are_cpus() {
         for (cpu_count, expected_count) in [(1, 0), (2, 1), (3, 2), (64, 2)] {
             let mut policy = OffloadPolicy::from_limits(70, cpu_count);
-            assert_eq!(record_samples(&mut policy, 10, [100, 0]), expected_count);
+            assert_eq!(record_samples(&mut policy, 20, [100, 0]), expected_count);
         }
     }
 }
