@@ -1,10 +1,12 @@
 """Reads the kernel's counters for the processes of a loopback cluster. It needs Linux and `ss`."""
 
 import collections
+import contextlib
 import re
 import subprocess
 import sys
 import time
+import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -40,6 +42,35 @@ def read_thread_totals(pid: int) -> tuple[int, int]:
 
 def read_peak_memory_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
+
+
+def read_duration_totals(cluster: Cluster) -> dict[str, float]:
+    """Returns the sum and the count of each unlabeled histogram of durations, over all processes."""
+    totals = collections.defaultdict[str, float](float)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for name in cluster.processes:
+        config = (cluster.directory / name / "config.toml").read_text()
+        address = re.findall(r'(?m)^metrics_address = "(.*)"', config)[0]
+        with (
+            contextlib.suppress(TimeoutError),
+            opener.open(f"http://{address}/metrics", timeout=1) as page,
+        ):
+            pattern = r"(?m)^sorrel_(\w+_seconds_(?:sum|count)) (.*)"
+            for key, value in re.findall(pattern, page.read().decode()):
+                totals[key] += float(value)
+    return totals
+
+
+def compute_mean_durations(first: dict[str, float], last: dict[str, float]) -> dict[str, float]:
+    """Returns the mean of each histogram between two results of `read_duration_totals`, in ms."""
+    means = {}
+    for name in [key.removesuffix("_seconds_sum") for key in last if key.endswith("_sum")]:
+        total_s, count = (
+            last[key] - first[key] for key in [f"{name}_seconds_sum", f"{name}_seconds_count"]
+        )
+        if count > 0:
+            means[f"{name}_ms"] = total_s * 1000 / count
+    return means
 
 
 def take_reading(cluster: Cluster) -> Reading:

@@ -1,6 +1,7 @@
 // An LD_PRELOAD library that slows the clocks and timeouts of a process, and counts its fdatasync
 // calls. DILATION_FILE names a `struct shared_state`, which all processes of one run share.
 // With DILATION_CPU_FACTOR, an event loop also runs on a CPU that is that many times slower.
+// With DILATION_FSYNC_US, an fdatasync has that median duration.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -11,6 +12,7 @@
 #include <stdlib.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -27,6 +29,8 @@
 #define MAX_RELATIVE_S 1000000
 #define MAX_ABSOLUTE_S 4000000000L
 #define MAX_EPOLL_MS 1000000
+// A slowed thread sleeps once it is this far ahead, in dilated time.
+#define MIN_CPU_DELAY_NS 50000
 
 struct shared_state {
     // The Unix time from which time passes `factor` times more slowly.
@@ -36,7 +40,9 @@ struct shared_state {
 };
 
 static struct shared_state *state = &(struct shared_state){INT64_MAX / 2, 1, 0};
-static int64_t monotonic_offset_ns, cpu_factor;
+static int64_t monotonic_offset_ns, cpu_factor, fsync_us;
+// When the thread's event loop last resumed, and its CPU time then. Both are zero on other threads.
+static _Thread_local int64_t resumed_ns, resumed_cpu_ns;
 
 static int64_t to_ns(const struct timespec *time) { return time->tv_sec * NS_PER_S + time->tv_nsec; }
 
@@ -63,9 +69,28 @@ static struct timespec convert_timeout(const struct timespec *timeout, int is_ab
     return to_timespec(ns > start_ns ? start_ns + (ns - start_ns) * state->factor : ns);
 }
 
+static void record_resumption(void) {
+    resumed_ns = read_real_ns(CLOCK_MONOTONIC);
+    resumed_cpu_ns = read_real_ns(CLOCK_THREAD_CPUTIME_ID);
+}
+
+// Sleeps until the slower CPU would have done the work since the thread resumed.
+static void wait_for_cpu(void) {
+    int64_t factor = resumed_ns ? get_current_factor() : 1;
+    if (factor == 1) return;
+    int64_t end_ns = resumed_ns + (read_real_ns(CLOCK_THREAD_CPUTIME_ID) - resumed_cpu_ns) * cpu_factor * factor;
+    if (end_ns < read_real_ns(CLOCK_MONOTONIC) + MIN_CPU_DELAY_NS * factor) return;
+    struct timespec end = to_timespec(end_ns);
+    NEXT(clock_nanosleep)(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL);
+    resumed_ns = end_ns;
+    resumed_cpu_ns = read_real_ns(CLOCK_THREAD_CPUTIME_ID);
+}
+
 __attribute__((constructor)) static void map_shared_state(void) {
     monotonic_offset_ns = read_real_ns(CLOCK_REALTIME) - read_real_ns(CLOCK_MONOTONIC);
     cpu_factor = atoi(getenv("DILATION_CPU_FACTOR") ?: "0");
+    fsync_us = atoi(getenv("DILATION_FSYNC_US") ?: "0");
+    srandom(getpid());
     int file = open(getenv("DILATION_FILE"), O_RDWR | O_CLOEXEC);
     void *address = mmap(NULL, sizeof *state, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (address == MAP_FAILED) abort();
@@ -74,6 +99,7 @@ __attribute__((constructor)) static void map_shared_state(void) {
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
+    wait_for_cpu();
     int result = NEXT(clock_gettime)(clock, time);
     int64_t start_ns = get_start_ns(clock);
     if ((clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC) && to_ns(time) > start_ns)
@@ -82,28 +108,30 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 int epoll_wait(int file, struct epoll_event *events, int event_count, int timeout_ms) {
-    static _Thread_local int64_t polled_ns, polled_cpu_ns;
     int64_t factor = get_current_factor();
-    if (cpu_factor) {
-        int64_t cpu_ns = read_real_ns(CLOCK_THREAD_CPUTIME_ID);
-        struct timespec end = to_timespec(polled_ns + (cpu_ns - polled_cpu_ns) * cpu_factor * factor);
-        if (factor > 1) NEXT(clock_nanosleep)(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL);
-        polled_cpu_ns = cpu_ns;
-    }
     if (timeout_ms > 0 && timeout_ms < MAX_EPOLL_MS) timeout_ms *= factor;
     int result = NEXT(epoll_wait)(file, events, event_count, timeout_ms);
-    if (cpu_factor) polled_ns = read_real_ns(CLOCK_MONOTONIC);
+    if (cpu_factor) record_resumption();
     return result;
 }
 
 int nanosleep(const struct timespec *duration, struct timespec *remaining) {
     struct timespec timeout = convert_timeout(duration, 0, CLOCK_MONOTONIC);
-    return NEXT(nanosleep)(&timeout, remaining);
+    int result = NEXT(nanosleep)(&timeout, remaining);
+    if (resumed_ns) record_resumption();
+    return result;
 }
 
 int clock_nanosleep(clockid_t clock, int flags, const struct timespec *time, struct timespec *remaining) {
     struct timespec timeout = convert_timeout(time, flags & TIMER_ABSTIME, clock);
-    return NEXT(clock_nanosleep)(clock, flags, &timeout, remaining);
+    int result = NEXT(clock_nanosleep)(clock, flags, &timeout, remaining);
+    if (resumed_ns) record_resumption();
+    return result;
+}
+
+ssize_t send(int file, const void *bytes, size_t byte_count, int flags) {
+    wait_for_cpu();
+    return NEXT(send)(file, bytes, byte_count, flags);
 }
 
 // Rust's standard library waits on a futex through this function.
@@ -120,10 +148,17 @@ long syscall(long number, ...) {
         timeout = convert_timeout((void *)arguments[3], command == FUTEX_WAIT_BITSET, clock);
         arguments[3] = (long)&timeout;
     }
-    return NEXT(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+    long result = NEXT(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+    if (resumed_ns && arguments[3] == (long)&timeout) record_resumption();
+    return result;
 }
 
 int fdatasync(int file) {
     state->sync_count++;
+    if (fsync_us && get_current_factor() > 1) {
+        // A Pareto distribution, whose 99th percentile is 25 times its median.
+        struct timespec delay = to_timespec(fsync_us * 1000 * state->factor * (0.5 + 50.0 / (1 + random() % 200)));
+        NEXT(nanosleep)(&delay, NULL);
+    }
     return NEXT(fdatasync)(file);
 }
