@@ -4,6 +4,7 @@
 //! on the calling thread has the handshakes, the control plane and the metrics.
 
 mod acceptor;
+mod awaited_output;
 mod directory_watch;
 mod disk_monitor;
 mod driver;

@@ -87,7 +87,7 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_interval_us: Option<u16>,
     /// About the most small writes per second on all peer links together. A tick that writes to many
-    /// peers lasts longer to keep to it, so it has no effect in a cluster of a few nodes.
+    /// peers lasts longer to keep to it, and one with few peers writes requests and votes more often.
     #[serde(default = "get_default_peer_writes_per_s")]
     pub peer_writes_per_s: NonZeroU32,
     /// This node as the others see it, if it is not a founder. It registers itself with these
@@ -288,7 +288,7 @@ fn get_default_mailbox_quota() -> ByteSize {
 }
 
 fn get_default_peer_writes_per_s() -> NonZeroU32 {
-    NonZeroU32::new(8_000).expect("it is not zero")
+    NonZeroU32::new(5_500).expect("it is not zero")
 }
 
 fn get_default_batch_interval_us() -> u16 {

@@ -32,6 +32,8 @@ pub enum LinkCommand<C: LinkCodec> {
     Close(LinkId),
     /// Queues the output for the next write, unless the link has closed.
     Send(LinkId, C::Output),
+    /// Makes the next write include the link, even if that is not due.
+    Flush(LinkId),
 }
 
 /// Describes a few consecutive inputs of one link.
@@ -112,6 +114,11 @@ impl<C: LinkCodec> LinkTable<C> {
         match command {
             LinkCommand::Open(link_id, parts) => self.add_link(event_loop, link_id, *parts),
             LinkCommand::Close(link_id) => self.close_link(link_id),
+            LinkCommand::Flush(link_id) => {
+                if let Some(link) = self.links.get_mut(&link_id) {
+                    link.is_due = link.is_unwritten;
+                }
+            }
             LinkCommand::Send(link_id, output) => {
                 if let Some(link) = (self.links.get_mut(&link_id)).filter(|link| !link.has_failed) {
                     link.mark_unwritten(link_id, &mut self.unwritten);

@@ -119,6 +119,23 @@ async fn connect_sockets(link_count: usize) -> [Vec<LinkSocket>; 2] {
 }
 
 #[tokio::test]
+async fn flush_writes_only_its_link_before_the_write_is_due() {
+    for has_worker in [false, true] {
+        let [mut sender, mut receiver] = connect_endpoints(2).await;
+        sender.set_worker(has_worker);
+        (0..2).for_each(|index| sender.queue_number(index, 7));
+        let command = LinkCommand::Flush(LinkId::from_peer(1));
+        sender.group.apply_command(&sender.event_loop, command);
+        while receiver.received.is_empty() {
+            sender.read_windows(1);
+            sender.group.write_links(false);
+            receiver.read_windows(100);
+        }
+        assert_eq!(receiver.received, [(1, 7)]);
+    }
+}
+
+#[tokio::test]
 async fn moves_between_threads_lose_and_reorder_nothing() {
     let ([mut sender, mut receiver], mut count) = (connect_endpoints(2).await, 0);
     for round in 0..300 {

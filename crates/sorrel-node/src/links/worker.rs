@@ -111,7 +111,8 @@ impl<C: LinkCodec> WorkerHandle<C> {
 
     /// Like [`LinkTable::write_links`], but returns the number of links in an earlier write.
     pub fn write_links(&mut self, is_due: bool) -> usize {
-        if is_due || self.commands.len() >= MIN_BATCH_COMMAND_COUNT {
+        let is_flushed = matches!(self.commands.last(), Some(LinkCommand::Flush(_)));
+        if is_due || is_flushed || self.commands.len() >= MIN_BATCH_COMMAND_COUNT {
             self.send_batch(is_due);
         }
         self.counters.written_count.load(Relaxed)
