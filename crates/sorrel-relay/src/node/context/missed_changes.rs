@@ -13,14 +13,19 @@ use super::Context;
 use crate::map::{ClusterMap, ShardEntry};
 use crate::message::{MissedMailbox, MissedPage, RequestId};
 
-/// Beyond this many entries, of about 30 bytes each, further changes are not listed.
-const MAX_ENTRY_COUNT: usize = 1 << 22;
+/// Beyond this many entries, of about 30 bytes each, further changes are not listed. Five minutes of
+/// 40,000 sends/s on 30 nodes take 7.3 million (`journal/decisions/zone-outage.md`).
+const MAX_ENTRY_COUNT: usize = 1 << 23;
 
 /// A cell is one entry, and a mailbox counts as this many.
-const MAILBOX_ENTRY_COUNT: usize = 8;
+const MAILBOX_ENTRY_COUNT: usize = 4;
 
-/// The entries of one page.
-const MAX_PAGE_ENTRY_COUNT: usize = 1024;
+/// The first cell of a mailbox allocates a tree node of this many entries.
+const MIN_CELL_ENTRY_COUNT: usize = 7;
+
+/// The cost of one page. Each cell costs 1.
+const MAX_PAGE_COST: usize = 1024;
+const MAILBOX_PAGE_COST: usize = 8;
 
 /// The entries of discarded lists that one tick frees.
 const MAX_FREED_COUNT: usize = 1 << 14;
@@ -79,7 +84,7 @@ impl MissedChanges {
             && let Some(list) = self.discarded_lists.last_mut()
         {
             match list.pop_first() {
-                Some((_, changes)) => self.entry_count -= MAILBOX_ENTRY_COUNT + changes.cells.len(),
+                Some((_, changes)) => self.entry_count -= changes.count_entries(),
                 None => drop(self.discarded_lists.pop()),
             }
         }
@@ -90,12 +95,15 @@ impl MissedChanges {
     }
 
     fn record_update(&mut self, key: (ShardId, NodeId), update: &Update<'_>, applied: &Applied) {
+        if self.entry_count >= MAX_ENTRY_COUNT {
+            return;
+        }
         let list = self.lists.entry(key).or_default();
         let changes = list.entry(update.mailbox_id).or_insert_with(|| {
             self.entry_count += MAILBOX_ENTRY_COUNT;
             MailboxChanges::default()
         });
-        self.entry_count -= changes.cells.len();
+        self.entry_count -= changes.count_entries();
         changes.has_new_record |= update.record.is_some();
         for cell in applied.select_inserted(update.append) {
             changes.cells.insert(cell.id, true);
@@ -105,7 +113,20 @@ impl MissedChanges {
                 changes.cells.remove(cell_id);
             }
         }
-        self.entry_count += changes.cells.len();
+        // An emptied tree keeps its node, and most mailboxes are read as fast as they are written.
+        if changes.cells.is_empty() {
+            changes.cells = BTreeMap::new();
+        }
+        self.entry_count += changes.count_entries();
+    }
+}
+
+impl MailboxChanges {
+    fn count_entries(&self) -> usize {
+        match self.cells.len() {
+            0 => MAILBOX_ENTRY_COUNT,
+            cell_count => MAILBOX_ENTRY_COUNT + cell_count.max(MIN_CELL_ENTRY_COUNT),
+        }
     }
 }
 
@@ -125,7 +146,6 @@ impl Context {
         let missed = &mut self.missed_changes;
         if (missed.absent_ids.is_empty() && missed.lists.is_empty() && entry.is_stable())
             || (applied.inserted_mask == 0 && applied.removed_count == 0 && update.record.is_none())
-            || missed.entry_count >= MAX_ENTRY_COUNT
         {
             return;
         }
@@ -180,9 +200,9 @@ impl Context {
         let Some(list) = missed.lists.get_mut(&(shard, node_id)) else {
             return page;
         };
-        let mut room = MAX_PAGE_ENTRY_COUNT;
+        let mut room = MAX_PAGE_COST;
         while let Some((&mailbox_id, changes)) = list.range_mut(first_id..).next() {
-            if room <= MAILBOX_ENTRY_COUNT {
+            if room <= MAILBOX_PAGE_COST {
                 page.next_id = Some(mailbox_id);
                 break;
             }
@@ -193,7 +213,8 @@ impl Context {
                 appended_ids: Vec::new(),
                 removed_ids: Vec::new(),
             };
-            room -= MAILBOX_ENTRY_COUNT;
+            room -= MAILBOX_PAGE_COST;
+            missed.entry_count -= changes.count_entries();
             while room > 0
                 && let Some((cell_id, is_appended)) = changes.cells.pop_first()
             {
@@ -202,12 +223,12 @@ impl Context {
                     false => mailbox.removed_ids.push(cell_id),
                 }
                 room -= 1;
-                missed.entry_count -= 1;
             }
             page.mailboxes.push(mailbox);
             if changes.cells.is_empty() {
                 list.remove(&mailbox_id);
-                missed.entry_count -= MAILBOX_ENTRY_COUNT;
+            } else {
+                missed.entry_count += changes.count_entries();
             }
         }
         if !page.mailboxes.is_empty() {
@@ -215,7 +236,61 @@ impl Context {
         } else if list.is_empty() || !missed.is_absent(self.map.get_shard(shard), node_id) {
             missed.discard_list(shard, node_id);
         }
-        self.scheduler.record_sync_cost(MAX_PAGE_ENTRY_COUNT - room);
+        self.scheduler.record_sync_cost(MAX_PAGE_COST - room);
         page
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sorrel_store::{Digest, LogPosition};
+    use sorrel_wire::{CELL_BYTES, Cell};
+
+    use super::*;
+
+    const KEY: (ShardId, NodeId) = (ShardId(0), NodeId(1));
+
+    fn build_applied(inserted_count: usize, removed_count: usize) -> Applied {
+        Applied {
+            position: LogPosition(0),
+            cell_count: 0,
+            inserted_mask: (1 << inserted_count) - 1,
+            removed_count: removed_count as u64,
+            digest_change: Digest(0),
+        }
+    }
+
+    /// One of 30 nodes has 800,000 mailboxes. The dormant ones gain 4.1 million cells in that time.
+    #[test]
+    fn lists_five_minutes_of_the_peak_and_frees_every_entry() {
+        const MAILBOX_COUNT: u32 = 800_000;
+        let body = bytes::Bytes::from(vec![0; CELL_BYTES]);
+        let cells = Vec::from_iter((0..17).map(|index| Cell {
+            id: CellId([index; 16]),
+            body: body.clone().try_into().unwrap(),
+        }));
+        let mut missed = MissedChanges::default();
+        for index in 0..MAILBOX_COUNT {
+            let mut mailbox_id = MailboxId(Default::default());
+            mailbox_id.0[..4].copy_from_slice(&index.to_be_bytes());
+            let is_dormant = index % 10 < 3;
+            let appended = if is_dormant { &cells } else { &cells[..1] };
+            let update = Update::from_appends(mailbox_id, appended);
+            missed.record_update(KEY, &update, &build_applied(appended.len(), 0));
+            if !is_dormant {
+                let removed_ids = [cells[0].id];
+                let update = Update::from_removals(mailbox_id, &removed_ids);
+                missed.record_update(KEY, &update, &build_applied(0, 1));
+            }
+        }
+        let list = &missed.lists[&KEY];
+        let cell_count: usize = list.values().map(|changes| changes.cells.len()).sum();
+        assert_eq!((list.len(), cell_count), (800_000, 4_080_000));
+
+        missed.discard_list(KEY.0, KEY.1);
+        for _ in 0..MAX_ENTRY_COUNT / MAX_FREED_COUNT {
+            missed.free_discarded_entries();
+        }
+        assert_eq!(missed.entry_count, 0);
     }
 }
