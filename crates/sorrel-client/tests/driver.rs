@@ -338,10 +338,10 @@ async fn keeps_a_gateway_that_answers_during_the_second_handshake() {
     harness.run_for(Duration::from_secs(5)).await;
     let (mut socket, _) = gateway.stop().await;
 
-    // The handshake has taken 2 s, so the second one lasts from 5.2 to 7.2 s.
+    // The handshake has taken 2 s, so the second one lasts from 4.7 to 6.7 s.
     harness.driver.get_device_mut().request_sync();
     harness.commit();
-    harness.run_for(Duration::from_millis(5_500)).await;
+    harness.run_for(Duration::from_millis(5_000)).await;
     assert!(answer_ping(&mut socket).await);
     socket.flush().await.unwrap();
     harness.run_for(Duration::from_secs(10)).await;
