@@ -66,6 +66,8 @@ pub struct Peer {
     live_since: Option<Duration>,
     /// The last tick or heartbeat at which it was live.
     live_at: Duration,
+    /// For how long it had not been live before `live_since`.
+    absence_duration: Duration,
     /// When the peer last sent a heartbeat or became a neighbor.
     silent_since: Duration,
     outage: Outage,
@@ -107,6 +109,11 @@ impl Peers {
 
     pub fn get_last_live_time(&self, node_id: NodeId) -> Duration {
         (self.peers.get(&node_id)).map_or(Duration::ZERO, |peer| peer.live_at)
+    }
+
+    /// Returns the duration of the last period in which the peer was not live.
+    pub fn get_absence_duration(&self, node_id: NodeId) -> Duration {
+        (self.peers.get(&node_id)).map_or(Duration::ZERO, |peer| peer.absence_duration)
     }
 
     pub fn is_abstaining(&self, node_id: NodeId, shard: ShardId) -> bool {
@@ -335,7 +342,9 @@ impl Peer {
             self.live_since = None;
         } else if is_receiving {
             self.acknowledged_at = Some(now);
-            self.live_since.get_or_insert(now);
+            if self.live_since.is_none() {
+                (self.live_since, self.absence_duration) = (Some(now), now - self.live_at);
+            }
             self.live_at = now;
         } else {
             let earliest = (now + RECOVERY_TIMEOUT).saturating_sub(HEARTBEAT_TIMEOUT);
