@@ -7,6 +7,7 @@
 
 mod admission;
 mod admission_rate;
+mod answer_latency;
 mod budget;
 mod budget_file;
 mod bulk_window;

@@ -70,8 +70,8 @@ fn node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one() ->
             measure_fault(seed, |cluster| cluster.slow_down_cpu(C, 4 * SLOWDOWN))?;
 
         assert!(slow_p99 <= 2 * dead_p99, "{slow_p99:?} {dead_p99:?}");
-        // Until the node reports its lag, writes wait in its queue.
-        assert!(first_p99 <= SECOND * 4 / 5, "first_p99={first_p99:?}");
+        // Until the gateway has compared its answers with the others', writes wait in its queue.
+        assert!(first_p99 <= SECOND / 4, "first_p99={first_p99:?}");
     }
     Ok(())
 }
