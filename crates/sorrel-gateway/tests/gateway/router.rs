@@ -13,7 +13,7 @@ use sorrel_wire::frame::*;
 use sorrel_wire::{CELL_BYTES, codec};
 
 use crate::harness::*;
-use crate::virtual_router::take_link_messages;
+use crate::virtual_router::{VirtualRouter, take_link_messages};
 
 const NODE_ID: NodeId = NodeId(0);
 
@@ -223,5 +223,18 @@ async fn confirms_short_writes_ahead_of_greedy_connections() {
             (preceding_counts.iter()).all(|&count| count < OPEN_WRITE_COUNT / 2),
             "writes_per_tick={writes_per_tick} preceding_counts={preceding_counts:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn sheds_no_connection_while_a_fifth_of_the_nodes_is_unreachable() {
+    for (paused_count, is_closed) in [(1, true), (2, false)] {
+        let mut harness = VirtualRouter::start(&[0; 10]).await;
+        let id = harness.connect();
+        (0..paused_count).for_each(|index| harness.pause_node(index, Duration::from_secs(60)));
+        harness.run_ticks(1_200);
+        harness.router.shed_connections(1);
+        let directive = harness.poll_directive(id);
+        assert_eq!(matches!(directive, Directive::Close(_)), is_closed);
     }
 }
