@@ -33,8 +33,15 @@ Nanoseconds to seal with AES-256-GCM, in the cache. The Zen 3 figures are from [
 | 4,096 | 654 | 513 | | |
 | 16,384 | 2,336 | 1,501 | 2,300 | 4,200 |
 
-Neither wins on both, so the CPU decides: with AVX-512 and VAES, links and the store's log use AWS-LC. Channels, runs and devices' connections have short inputs, and keep ring.
-AES-128 was at most 10% faster, and was rejected.
+So I let the CPU decide: with AVX-512 and VAES, links and the store's log used AWS-LC ("Use AWS-LC's AES-GCM for links and the log on CPUs with AVX-512"). **It was reverted, because the real programs
+gained nothing.** These are the shares of AES-GCM with its wrappers in profiles of both builds, which ran side by side once:
+
+| | ring | AWS-LC |
+|---|---|---|
+| 3 nodes: gateway; node's thread; log's thread | 11.3%; 9.8%; 16.2% | 12.3%; 9.1%; 15.5% |
+| 30 nodes: gateway; node | 4.8%; 5.2% | 7.3%; 7.3% |
+
+The likely cause: real inputs wait for memory, most records are short, and after each sleep a second library's code must enter the cache. AES-128 was at most 10% faster in the cache, and was not tried further.
 
 ## Idle workers
 

@@ -52,17 +52,17 @@ impl TrustAnchor {
 /// [`GATEWAY_NAME`] in the certificate whatever that name is.
 pub(crate) fn build_device_config(trust_anchor: TrustAnchor) -> ClientConfig {
     let required_name = ServerName::try_from(GATEWAY_NAME).expect("it is a valid DNS name");
-    let mut config = start_client_config(build_provider(), vec![trust_anchor], Some(required_name))
-        .with_no_client_auth();
+    let mut config =
+        start_client_config(vec![trust_anchor], Some(required_name)).with_no_client_auth();
     config.resumption = Resumption::disabled();
     config
 }
 
 fn start_client_config(
-    provider: Arc<CryptoProvider>,
     trust_anchors: Vec<TrustAnchor>,
     required_name: Option<ServerName<'static>>,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let provider = build_provider();
     let verifier = PinnedVerifier {
         trust_anchors,
         required_name,

@@ -1,9 +1,8 @@
 //! Keys for the store's files, all derived from the node's storage key.
 
-use sorrel_wire::aead::{AeadKey, BulkAeadKey, CipherKey, NONCE_BYTES, Nonce, TAG_BYTES};
+use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES};
 use sorrel_wire::define_opaque_bytes;
 use sorrel_wire::keys::derive_bytes;
-use sorrel_wire::primitives::Cipher;
 
 define_opaque_bytes! {
     /// Encrypts one node's files. It is a node credential, kept outside the data directory.
@@ -19,10 +18,6 @@ impl StorageKey {
         AeadKey::new(&derive_bytes(label, &[&self.0, context]))
     }
 
-    pub(super) fn derive_bulk_key(&self, label: &str, context: &[u8]) -> BulkAeadKey {
-        BulkAeadKey::new(&derive_bytes(label, &[&self.0, context]))
-    }
-
     /// Returns a public value that tells a wrong key from a damaged file.
     pub(super) fn derive_fingerprint(&self) -> [u8; 16] {
         derive_bytes("store fingerprint", &[&self.0])
@@ -31,7 +26,7 @@ impl StorageKey {
 
 /// Encrypts the plaintext in `envelope`, which has room for a nonce before it and a tag after it.
 pub(super) fn seal_envelope(
-    key: &CipherKey<impl Cipher>,
+    key: &AeadKey,
     nonce: Nonce,
     associated_data: &[u8],
     envelope: &mut [u8],
@@ -42,7 +37,7 @@ pub(super) fn seal_envelope(
 
 /// Decrypts the output of [`seal_envelope`] in place. `None` means that it is damaged.
 pub(super) fn open_envelope<'a>(
-    key: &CipherKey<impl Cipher>,
+    key: &AeadKey,
     associated_data: &[u8],
     envelope: &'a mut [u8],
 ) -> Option<&'a mut [u8]> {

@@ -1,10 +1,9 @@
-//! The primitives of AWS-LC, and the AES-GCM of ring. See [`has_avx512_aes`] for the faster of the two.
+//! The primitives of AWS-LC, and the AES-GCM of ring. On CPUs with VAES and without AVX-512, that is
+//! 1.8 times as fast as AWS-LC's (`journal/decisions/data-path.md`).
 
 use std::sync::LazyLock;
 
-use aws_lc_rs::aead::{
-    AES_256_GCM, AES_256_GCM_SIV, Aad, Algorithm, LessSafeKey, Nonce as LibraryNonce, UnboundKey,
-};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey};
 use aws_lc_rs::agreement::{self, X25519};
 use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, EncryptionContext, UnboundCipherKey,
@@ -19,15 +18,7 @@ use crate::aead::Nonce;
 
 pub struct Aes256Gcm(gcm::LessSafeKey);
 
-/// The same cipher, from the library that is faster for inputs of many kilobytes.
-pub enum BulkAes256Gcm {
-    Ring(Box<Aes256Gcm>),
-    AwsLc(AwsLcKey),
-}
-
-pub struct Aes256GcmSiv(AwsLcKey);
-
-pub struct AwsLcKey(LessSafeKey);
+pub struct Aes256GcmSiv(LessSafeKey);
 
 pub(crate) struct Ed25519Key(Ed25519KeyPair);
 
@@ -64,46 +55,9 @@ impl Drop for Aes256Gcm {
     }
 }
 
-impl Cipher for BulkAes256Gcm {
-    fn new(key: &[u8; 32]) -> Self {
-        match has_avx512_aes() {
-            true => Self::AwsLc(AwsLcKey::new(&AES_256_GCM, key)),
-            false => Self::Ring(Aes256Gcm::new(key).into()),
-        }
-    }
-
-    fn encrypt(&self, nonce: Nonce, associated_data: &[u8], data: &mut [u8]) -> Option<Tag> {
-        match self {
-            Self::Ring(key) => key.encrypt(nonce, associated_data, data),
-            Self::AwsLc(key) => key.encrypt(nonce, associated_data, data),
-        }
-    }
-
-    fn decrypt(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) -> bool {
-        match self {
-            Self::Ring(key) => key.decrypt(nonce, associated_data, buffer),
-            Self::AwsLc(key) => key.decrypt(nonce, associated_data, buffer),
-        }
-    }
-}
-
 impl Cipher for Aes256GcmSiv {
     fn new(key: &[u8; 32]) -> Self {
-        Self(AwsLcKey::new(&AES_256_GCM_SIV, key))
-    }
-
-    fn encrypt(&self, nonce: Nonce, associated_data: &[u8], data: &mut [u8]) -> Option<Tag> {
-        self.0.encrypt(nonce, associated_data, data)
-    }
-
-    fn decrypt(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) -> bool {
-        self.0.decrypt(nonce, associated_data, buffer)
-    }
-}
-
-impl AwsLcKey {
-    fn new(algorithm: &'static Algorithm, key: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(algorithm, key).expect("AES-256 keys have 32 bytes");
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key).expect("AES-256 keys have 32 bytes");
         Self(LessSafeKey::new(key))
     }
 
@@ -158,19 +112,6 @@ impl X25519Key {
         let public_key = agreement::UnparsedPublicKey::new(&X25519, public_key);
         let copy = |shared: &[u8]| shared.try_into().map(Zeroizing::new).map_err(drop);
         agreement::agree(&self.0, public_key, (), copy).ok()
-    }
-}
-
-/// Returns whether AWS-LC's AES-GCM uses AVX-512. It is then 1.7 times as fast as ring's at 16 KiB, and
-/// as fast at 1 KiB. With VAES alone, ring's is 1.8 times as fast (`journal/decisions/link-costs.md`).
-pub fn has_avx512_aes() -> bool {
-    cfg_select! {
-        all(target_arch = "x86_64", not(windows)) => {
-            is_x86_feature_detected!("avx512vl")
-                && is_x86_feature_detected!("vaes")
-                && is_x86_feature_detected!("vpclmulqdq")
-        }
-        _ => false,
     }
 }
 

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
 
-use super::{Cipher, native, portable};
+use super::{native, portable};
 use crate::aead::{CipherKey, TAG_BYTES};
 use crate::signature::{Signature, VerifyingKey, is_canonical_point};
 
@@ -52,16 +52,11 @@ fn verify_with_both(public_key: [u8; 32], digest: &[u8; 32], signature: [[u8; 32
 
 #[test]
 fn aes_gcm_agrees_on_ciphertexts_and_on_damage() {
-    compare_with_portable_gcm(CipherKey::<native::Aes256Gcm>::new);
-    compare_with_portable_gcm(CipherKey::<native::BulkAes256Gcm>::new);
-}
-
-fn compare_with_portable_gcm<C: Cipher>(expand_key: fn(&[u8; 32]) -> CipherKey<C>) {
     let mut rng = StdRng::seed_from_u64(1);
     for plaintext_bytes in (0..300).chain([4_096, 70_001]) {
         let (key, nonce) = rng.random();
         let (native, portable) = (
-            expand_key(&key),
+            CipherKey::<native::Aes256Gcm>::new(&key),
             CipherKey::<portable::Aes256Gcm>::new(&key),
         );
         let associated_data = generate_bytes(rng.random_range(0..70), &mut rng);
