@@ -8,4 +8,4 @@
 
 **Fix.** Open. Nothing is lost, and the wait ends when the member syncs or is removed.
 
-**Test.** `handover_ends_beside_a_dormant_member_after_losses` runs that seed, and is expected to fail.
+**Test.** `handover_ends_beside_a_dormant_member_after_losses` runs the `notes` seed, and is expected to fail. The fix of 56.2 has changed the schedule of the first one.

@@ -42,6 +42,24 @@ fn a_device_with_a_full_disk_acknowledges_nothing_and_counts_as_no_holder() {
     assert_eq!(simulation.list_inbox(full_device), blobs);
 }
 
+/// With an empty mailbox, a status pass has read it in its first commit.
+#[test]
+fn uploads_accepted_blobs_when_only_the_reserve_is_left() {
+    for seed in 0..16 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        simulation.set_presence(phone, Presence::Asleep);
+        let blobs = simulation.send_blobs(phone, 8, 20_000);
+        simulation.set_disk_space(phone, DiskSpace::Limited(0));
+
+        simulation.set_presence(phone, Presence::Online);
+        simulation.run_for(10 * SECOND);
+
+        assert_eq!(simulation.list_inbox(laptop), blobs, "seed={seed}");
+    }
+}
+
 #[test]
 fn prunes_after_an_acknowledgment_that_follows_blobs_without_room() {
     for seed in 0..4 {

@@ -106,7 +106,7 @@ fn forked_stream_has_one_loss_report_per_number() {
 #[test]
 #[should_panic(expected = "stalled handover")]
 fn handover_ends_beside_a_dormant_member_after_losses() {
-    run_seeds(41_000_902..41_000_903, Profile::Deletion);
+    run_seeds(52_000_204..52_000_205, Profile::Notes);
 }
 
 fn run_seeds(seeds: Range<u64>, profile: Profile) -> Vec<RunSummary> {

@@ -18,6 +18,11 @@ impl Components {
                 return Ok(());
             }
         } else if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
+            // This may be the first commit of the pass that can upload.
+            if self.must_upload_in_pass(context) {
+                self.begin_writes(&group, context)?;
+                self.end_writes(&group, false, context)?;
+            }
             if (self.outbox.is_busy() || self.has_unchecked_deletions())
                 && context.status_pass.may_await_uploads(now)
             {
@@ -31,6 +36,8 @@ impl Components {
                 context.status_pass.await_answers(&mut context.timers);
                 return Ok(());
             }
+        } else if self.reader.is_reading_markers() && self.must_upload_in_pass(context) {
+            return Ok(());
         } else if let Some(group) = self.group.clone() {
             self.pass_deleted_gaps(&group, context)?;
         }
@@ -40,6 +47,14 @@ impl Components {
             context.status_pass.handle_sync_request();
         }
         Ok(())
+    }
+
+    /// Returns whether an own blob is not `sent`, and may need the reserve of this pass for its upload.
+    fn must_upload_in_pass(&self, context: &Context) -> bool {
+        let last_id = self.outbox.find_last_blob(&self.history);
+        context.status_pass.drops_records()
+            && (context.status_pass).may_await_uploads(context.timers.get_now())
+            && last_id.is_some_and(|id| !self.outbox.is_sent_through(id, &self.history))
     }
 
     /// Lets a portion follow deleted blobs, whose copies their author has released, and deletions that need a drain.

@@ -65,6 +65,11 @@ impl Markers {
         self.read.as_ref().is_some_and(Requests::has_failed)
     }
 
+    /// Returns whether their read is open and has not failed.
+    pub fn is_pending(&self) -> bool {
+        self.read.as_ref().is_some_and(|read| !read.has_failed())
+    }
+
     /// Returns whether a new subscription must repeat the read. Its answer may have been `Sealed`, and the
     /// session forgets an earlier connection's seal if the next slot is empty.
     pub fn needs_new_read(&self) -> bool {
