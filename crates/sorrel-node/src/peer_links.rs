@@ -1,6 +1,5 @@
 //! Links to other nodes. Either side may dial, and one link per peer carries both directions.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -12,8 +11,8 @@ use tokio::task::JoinSet;
 
 use super::driver::Command;
 use super::links::{LinkCommand, LinkGroup, LinkId, PeerCodec};
-use sorrel_relay::Input;
 use sorrel_relay::message::PeerMessage;
+use sorrel_relay::{Input, NodeMap};
 
 /// A link that receives nothing for this long closes. Neighbors send heartbeats far more often.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,7 +41,7 @@ pub struct PeerLinks {
     connector: LinkConnector,
     runtime: tokio::runtime::Handle,
     commands: QueueSender<Command>,
-    open_links: BTreeMap<NodeId, OpenLink>,
+    open_links: NodeMap<OpenLink>,
     dials: JoinSet<()>,
 }
 
@@ -62,7 +61,7 @@ impl PeerLinks {
             connector,
             runtime: tokio::runtime::Handle::current(),
             commands,
-            open_links: BTreeMap::new(),
+            open_links: NodeMap::default(),
             dials: JoinSet::new(),
         }
     }

@@ -10,6 +10,7 @@ mod format_tests;
 pub mod map;
 pub mod message;
 mod node;
+mod node_map;
 mod prefetch;
 mod segmented_map;
 mod session;
@@ -24,6 +25,7 @@ pub use node::{
     Input, MailboxSubscription, Node, NodeOptions, NodeStatus, QueueStatus, QueueStatuses,
     RateOverrides, RecentLatencies, StartClause, StatusDetails, WriteTimings,
 };
+pub use node_map::NodeMap;
 pub use prefetch::WINDOW_SIZE;
 pub use session::{GatewaySession, SessionOutput};
 pub use shard_key::ShardKey;

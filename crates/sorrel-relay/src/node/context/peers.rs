@@ -11,6 +11,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::lag::LinkProbes;
 use super::outage::Outage;
+use crate::NodeMap;
 use crate::map::{ClusterMap, History, MapVersion};
 use crate::message::SpaceLevel;
 
@@ -34,7 +35,7 @@ const RING_DISTANCE_FACTOR: usize = 8;
 
 #[derive(Default)]
 pub struct Peers {
-    peers: BTreeMap<NodeId, Peer>,
+    peers: NodeMap<Peer>,
     /// Each neighbor, and the shards of which both nodes are replicas.
     neighbors: BTreeMap<NodeId, Vec<ShardId>>,
     /// Those that are not `Normal`. Every write looks here, and it is nearly always empty.
@@ -88,7 +89,7 @@ impl Default for Link {
 
 impl Peers {
     pub fn get_peer(&mut self, node_id: NodeId) -> &mut Peer {
-        self.peers.entry(node_id).or_default()
+        self.peers.get_or_insert_default(node_id)
     }
 
     pub fn get_live_since(&self, node_id: NodeId) -> Option<Duration> {
@@ -249,7 +250,7 @@ impl Peers {
     /// peers, or a slow node would end all its subscriptions and pass the load to the next.
     pub fn expire_peers(&mut self, now: Duration, stall: Duration) -> Vec<NodeId> {
         let mut unresponsive = Vec::new();
-        for (node_id, peer) in &mut self.peers {
+        for (node_id, peer) in self.peers.iter_mut() {
             let times = [
                 &mut peer.heard_at,
                 &mut peer.acknowledged_at,
