@@ -127,7 +127,7 @@ impl Subscriptions {
                 Some(id) => self.close_subscription(id),
                 None => {
                     self.sweeps.closed_gateway_ids.remove(&gateway_id);
-                    self.gateways.remove(&gateway_id);
+                    self.gateways.remove_gateway(gateway_id);
                 }
             }
         } else {

@@ -1,10 +1,10 @@
 //! The open subscriptions, by mailbox, by ID and by shard.
 //!
-//! Every write looks up its mailbox on every replica, so that index is a hash table. No insertion moves
-//! more than a small part of any index.
+//! Every write looks up its mailbox on every replica, and every ack its ID, so these indexes are hash
+//! tables. No insertion moves more than a small part of any index.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
 use smallvec::SmallVec;
@@ -21,7 +21,9 @@ use crate::segmented_map::SegmentedMap;
 pub struct SubscriptionTable {
     /// Oldest first.
     by_mailbox: SegmentedMap<MailboxId, SmallVec<[Box<Subscription>; 2]>>,
-    by_id: BTreeMap<SubscriptionId, MailboxId>,
+    by_id: SegmentedMap<SubscriptionId, MailboxId>,
+    /// The keys of `by_id`, in which those of a gateway are adjacent.
+    ordered_ids: BTreeSet<SubscriptionId>,
     /// By [`Subscription::number`]. No shard is empty.
     by_shard: BTreeMap<ShardId, BTreeMap<u64, SubscriptionId>>,
     next_number: u64,
@@ -29,7 +31,7 @@ pub struct SubscriptionTable {
 
 impl SubscriptionTable {
     pub fn len(&self) -> usize {
-        self.by_id.len()
+        self.ordered_ids.len()
     }
 
     /// Returns a number above that of every subscription so far.
@@ -56,7 +58,8 @@ impl SubscriptionTable {
         let (id, mailbox_id) = (subscription.id, subscription.get_mailbox_id());
         subscription.number = self.next_number;
         self.next_number += 1;
-        self.by_id.insert(id, mailbox_id);
+        self.by_id.entry(id).insert_entry(mailbox_id);
+        self.ordered_ids.insert(id);
         (self.by_shard.entry(subscription.shard).or_default()).insert(subscription.number, id);
         self.by_mailbox
             .entry(mailbox_id)
@@ -65,7 +68,9 @@ impl SubscriptionTable {
     }
 
     pub fn remove(&mut self, id: &SubscriptionId) -> Option<Box<Subscription>> {
-        let Entry::Occupied(mut siblings) = self.by_mailbox.entry(self.by_id.remove(id)?) else {
+        let mailbox_id = self.by_id.remove(id)?;
+        self.ordered_ids.remove(id);
+        let Entry::Occupied(mut siblings) = self.by_mailbox.entry(mailbox_id) else {
             return None;
         };
         let index = siblings.get().iter().position(|other| other.id == *id)?;
@@ -97,10 +102,8 @@ impl SubscriptionTable {
     }
 
     pub fn find_in_gateway(&self, gateway_id: GatewayId) -> Option<SubscriptionId> {
-        let mut entries = self
-            .by_id
-            .range((gateway_id, Tag(0))..=(gateway_id, Tag(u64::MAX)));
-        Some(*entries.next()?.0)
+        let range = (gateway_id, Tag(0))..=(gateway_id, Tag(u64::MAX));
+        self.ordered_ids.range(range).next().copied()
     }
 
     /// Returns the subscriptions of a mailbox, oldest first.

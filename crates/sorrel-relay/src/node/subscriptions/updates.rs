@@ -3,7 +3,7 @@
 use sorrel_store::{Applied, EntryState, StoreError, Update};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
-use super::{GatewayQueue, MAX_QUEUED_LIVE_CELLS, Subscription, Subscriptions};
+use super::Subscriptions;
 use crate::node::context::Context;
 use crate::node::record::RecordState;
 
@@ -22,12 +22,8 @@ impl Subscriptions {
         (self.subscriptions).edit_mailbox(&update.mailbox_id, |subscription| {
             subscription.forget_cells(update.remove);
             if applied.inserted_mask != 0 {
-                let queue = self.gateways.entry(subscription.id.0).or_default();
-                queue.push_cells(
-                    context,
-                    subscription,
-                    applied.select_inserted(update.append),
-                );
+                let cells = applied.select_inserted(update.append);
+                self.gateways.push_cells(context, subscription, cells);
             }
         });
         Ok(applied)
@@ -59,8 +55,8 @@ impl Subscriptions {
             }
         }
         self.subscriptions.edit_mailbox(mailbox_id, |subscription| {
-            let queue = self.gateways.entry(subscription.id.0).or_default();
-            queue.push_cells(context, subscription, cells.iter().copied());
+            self.gateways
+                .push_cells(context, subscription, cells.iter().copied());
         });
         Ok(())
     }
@@ -101,18 +97,5 @@ impl Subscriptions {
             ..previous.clone()
         };
         self.replace_record(context, mailbox_id, &previous, &record, &[])
-    }
-}
-
-impl GatewayQueue {
-    fn push_cells<'a>(
-        &mut self,
-        context: &mut Context,
-        subscription: &mut Subscription,
-        cells: impl Iterator<Item = &'a Cell>,
-    ) {
-        let room = MAX_QUEUED_LIVE_CELLS.saturating_sub(self.queued_cell_count);
-        self.queued_cell_count += subscription.push_new_cells(context, cells, room);
-        self.schedule_scan(subscription);
     }
 }
