@@ -13,19 +13,18 @@ use sorrel_wire::MailboxId;
 /// It covers a round trip between regions, and a tick.
 const CHANGE_LIFETIME: Duration = Duration::from_millis(500);
 
-/// Beyond this many changes, the oldest is dropped.
-const MAX_CHANGE_COUNT: usize = 1 << 14;
+/// Beyond this many changes, a new one replaces the oldest of its shard.
+const MAX_CHANGE_COUNT: usize = 1 << 16;
 
-/// A search visits this many changes of a shard at most.
-const MAX_SEARCH_COUNT: usize = 1024;
+/// The same within one shard, which bounds a search.
+const MAX_SHARD_CHANGE_COUNT: usize = 1024;
 
 pub struct RecentChanges {
-    /// Oldest first.
-    changes: VecDeque<Change>,
-    /// Changes are numbered from 1. This is the number of the oldest.
-    first_number: u64,
-    /// Per shard, the number of its newest change.
-    newest_numbers: Vec<u64>,
+    /// Per shard, oldest first. A search reads consecutive memory.
+    shard_changes: Vec<VecDeque<Change>>,
+    /// The shards that have any.
+    changed_shards: Vec<ShardId>,
+    change_count: usize,
 }
 
 struct Change {
@@ -33,16 +32,14 @@ struct Change {
     mailbox_id: MailboxId,
     /// What it has added to the digest, with wrapping.
     difference: Digest,
-    /// The shard's previous change.
-    previous_number: u64,
 }
 
 impl RecentChanges {
     pub fn new(shard_count: usize) -> Self {
         Self {
-            changes: VecDeque::new(),
-            first_number: 1,
-            newest_numbers: vec![0; shard_count],
+            shard_changes: Vec::from_iter((0..shard_count).map(|_| VecDeque::new())),
+            changed_shards: Vec::new(),
+            change_count: 0,
         }
     }
 
@@ -57,22 +54,33 @@ impl RecentChanges {
         if difference == Digest(0) {
             return;
         }
-        if self.changes.len() == MAX_CHANGE_COUNT {
-            self.drop_changes(1);
+        let changes = &mut self.shard_changes[usize::from(shard.0)];
+        if changes.is_empty() {
+            self.changed_shards.push(shard);
+        } else if changes.len() == MAX_SHARD_CHANGE_COUNT || self.change_count >= MAX_CHANGE_COUNT {
+            changes.pop_front();
+            self.change_count -= 1;
         }
-        let number = self.first_number + self.changes.len() as u64;
-        let newest_number = &mut self.newest_numbers[usize::from(shard.0)];
-        self.changes.push_back(Change {
+        self.change_count += 1;
+        changes.push_back(Change {
             time,
             mailbox_id,
             difference,
-            previous_number: std::mem::replace(newest_number, number),
         });
     }
 
     pub fn expire_changes(&mut self, now: Duration) {
-        let is_expired = |change: &Change| now >= change.time + CHANGE_LIFETIME;
-        self.drop_changes(self.changes.partition_point(is_expired));
+        self.changed_shards.retain(|shard| {
+            let changes = &mut self.shard_changes[usize::from(shard.0)];
+            let expired_count =
+                changes.partition_point(|change| now >= change.time + CHANGE_LIFETIME);
+            changes.drain(..expired_count);
+            self.change_count -= expired_count;
+            if changes.capacity() > 4 * changes.len() {
+                changes.shrink_to(2 * changes.len());
+            }
+            !changes.is_empty()
+        });
     }
 
     /// Returns the last time, from `since` on, at which `range` had `peer_summary`, given that it has `summary` now.
@@ -100,19 +108,61 @@ impl RecentChanges {
         range: MailboxRange,
         since: Duration,
     ) -> impl Iterator<Item = &Change> {
-        let find_change = |number: u64| {
-            self.changes
-                .get(number.checked_sub(self.first_number)? as usize)
-        };
-        let newest = find_change(self.newest_numbers[usize::from(shard.0)]);
-        std::iter::successors(newest, move |change| find_change(change.previous_number))
-            .take(MAX_SEARCH_COUNT)
+        (self.shard_changes[usize::from(shard.0)].iter().rev())
             .take_while(move |change| change.time >= since)
             .filter(move |change| range.contains(&change.mailbox_id))
     }
+}
 
-    fn drop_changes(&mut self, change_count: usize) {
-        self.changes.drain(..change_count);
-        self.first_number += change_count as u64;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAILBOX_ID: MailboxId = MailboxId([0; 16]);
+
+    /// Returns the time at which `shard` had `undone_count` fewer changes, each of which has added 1.
+    fn find_time(changes: &RecentChanges, shard: u16, undone_count: usize) -> Option<Duration> {
+        let summaries = [undone_count as u64, 0].map(|digest| Summary {
+            digest: Digest(digest),
+            ..Summary::default()
+        });
+        changes.find_match(ShardId(shard), MailboxRange::ALL, Duration::ZERO, summaries)
+    }
+
+    #[test]
+    fn keeps_the_newest_changes_of_each_shard_until_they_expire() {
+        let mut changes = RecentChanges::new(2);
+        changes.record_change(Duration::ZERO, ShardId(0), MAILBOX_ID, Digest(1));
+        for index in 0..=MAX_SHARD_CHANGE_COUNT as u64 {
+            let time = Duration::from_micros(index);
+            changes.record_change(time, ShardId(1), MAILBOX_ID, Digest(1));
+        }
+        let oldest_time = Duration::from_micros(1);
+        assert_eq!(find_time(&changes, 0, 1), Some(Duration::ZERO));
+        assert_eq!(
+            find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT),
+            Some(oldest_time)
+        );
+        assert_eq!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT + 1), None);
+
+        changes.expire_changes(CHANGE_LIFETIME + oldest_time);
+        assert_eq!(find_time(&changes, 0, 1), None);
+        assert_eq!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT), None);
+        assert!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT - 1).is_some());
+        assert_eq!(changes.changed_shards, [ShardId(1)]);
+    }
+
+    #[test]
+    fn bounds_the_changes_of_all_shards_and_keeps_the_newest_of_each() {
+        let shard_count = 2 * MAX_CHANGE_COUNT / MAX_SHARD_CHANGE_COUNT;
+        let mut changes = RecentChanges::new(shard_count);
+        for index in 0..2 * MAX_CHANGE_COUNT {
+            let shard = ShardId((index / MAX_SHARD_CHANGE_COUNT) as u16);
+            changes.record_change(Duration::ZERO, shard, MAILBOX_ID, Digest(1));
+        }
+        let change_count: usize = changes.shard_changes.iter().map(VecDeque::len).sum();
+        assert_eq!(change_count, changes.change_count);
+        assert!(change_count <= MAX_CHANGE_COUNT + shard_count);
+        assert!((0..shard_count as u16).all(|shard| find_time(&changes, shard, 1).is_some()));
     }
 }
