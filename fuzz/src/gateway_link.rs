@@ -76,7 +76,7 @@ pub fn run_input(input: &[u8]) {
         };
         let token_update = TokenUpdate {
             token: ReaderToken([round; 16]),
-            replaced: vec![ReaderToken([round / 2; 16])],
+            replaced: [ReaderToken([round / 2; 16])].into(),
         };
         let record_operation = match round {
             1 => WriteOperation::ClaimSlot(

@@ -114,7 +114,10 @@ impl Claim {
             write_key: self.bucket_key.clone(),
             operation: WriteOperation::MarkedAppend {
                 append: Vec::new(),
-                marker: TokenUpdate { token, replaced },
+                marker: TokenUpdate {
+                    token,
+                    replaced: replaced.into(),
+                },
             },
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use sorrel_store::{
     CellKey, EntryState, LogPosition, MailboxRange, Record, ShardId, ShardPage, Summary,
 };
@@ -116,8 +117,8 @@ pub struct LinkProbe {
 pub struct Removal {
     /// The mailbox.
     pub mailbox_id: MailboxId,
-    /// The acked cells.
-    pub cell_ids: Vec<CellId>,
+    /// The acked cells. Those of two small blobs need no allocation.
+    pub cell_ids: SmallVec<[CellId; 6]>,
     /// The ack's token.
     pub token_update: TokenUpdate,
 }
@@ -240,13 +241,16 @@ pub struct MailboxWrite {
     pub operation: Operation,
 }
 
+/// The cells of a write. Most have one, which then needs no allocation of its own.
+pub type CellList = SmallVec<[Cell; 1]>;
+
 /// The operation of a [`MailboxWrite`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Stores and removes cells atomically.
     Update {
         /// Cells to store.
-        append: Vec<Cell>,
+        append: CellList,
         /// Cells to remove.
         remove: Vec<CellId>,
     },
@@ -255,7 +259,7 @@ pub enum Operation {
     /// An `Update` with the higher limit of a reserved write.
     ReservedUpdate {
         /// Cells to store.
-        append: Vec<Cell>,
+        append: CellList,
         /// Cells to remove.
         remove: Vec<CellId>,
     },
@@ -268,7 +272,7 @@ pub enum Operation {
     /// Stores cells and changes the mailbox's markers atomically.
     MarkedAppend {
         /// Cells to store.
-        append: Vec<Cell>,
+        append: CellList,
         /// The change of the markers.
         marker: TokenUpdate,
         /// It has the limit of a reserved write.

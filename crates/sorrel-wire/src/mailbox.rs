@@ -1,6 +1,7 @@
 //! Mailbox operations: the payloads of a sealed channel. All are batched and idempotent.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::loss::LossNotice;
 use crate::slot::SlotValue;
@@ -99,7 +100,7 @@ pub struct TokenUpdate {
     /// At most [`MAX_READER_TOKENS`]. No replica removes them without having `token`, or a token
     /// that has replaced it. Repair restores them if a replica has missed this update, and every
     /// subscription then reports them.
-    pub replaced: Vec<ReaderToken>,
+    pub replaced: SmallVec<[ReaderToken; 1]>,
 }
 
 /// The answer to a [`WriteRequest`].
@@ -234,7 +235,7 @@ impl Ack {
 impl TokenUpdate {
     /// Returns an update that adds `token` and replaces none.
     pub fn from_token(token: ReaderToken) -> Self {
-        let replaced = Vec::new();
+        let replaced = SmallVec::new();
         Self { token, replaced }
     }
 }

@@ -225,7 +225,10 @@ impl Generator {
                 let ack = Ack {
                     cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
                     credit_cells: push.cells.len() as u32,
-                    token_update: Some(TokenUpdate { token, replaced }),
+                    token_update: Some(TokenUpdate {
+                        token,
+                        replaced: replaced.into(),
+                    }),
                 };
                 let context = Context::Ack { request_nonce };
                 let sealed = mailbox.channel.seal(context, &ack, &mut rand::rng());

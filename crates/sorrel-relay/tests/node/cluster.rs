@@ -340,7 +340,7 @@ impl Cluster {
     }
 
     pub fn start_append(&mut self, index: u32, mailbox_id: MailboxId, cells: Range<u32>) -> Tag {
-        let (append, remove) = (build_cells(cells), Vec::new());
+        let (append, remove) = (build_cells(cells).into(), Vec::new());
         self.start_write(index, mailbox_id, Operation::Update { append, remove })
     }
 
@@ -364,7 +364,7 @@ impl Cluster {
 
     /// Updates [`MAILBOX`] through node `index`.
     pub fn update(&mut self, index: u32, append: Range<u32>, remove: Range<u32>) -> WriteResult {
-        let (append, remove) = (build_cells(append), build_ids(remove));
+        let (append, remove) = (build_cells(append).into(), build_ids(remove));
         let tag = self.start_write(index, MAILBOX, Operation::Update { append, remove });
         self.finish_write(tag)
     }

@@ -95,7 +95,7 @@ fn ack_waits_for_the_disk_when_appends_are_shed() {
     let write = MailboxWrite {
         mailbox_id: MAILBOX,
         operation: Operation::Update {
-            append: build_cells(1..2),
+            append: build_cells(1..2).into(),
             remove: Vec::new(),
         },
     };

@@ -35,7 +35,7 @@ fn inspection_stores_nothing_and_takes_no_marker_for_a_token() {
     assert_eq!(cluster.get_status(0).record_count, 0);
 
     let operation = Operation::MarkedAppend {
-        append: build_cells(0..1),
+        append: build_cells(0..1).into(),
         marker: build_token_update(1, []),
         is_reserved: false,
     };

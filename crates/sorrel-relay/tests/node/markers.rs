@@ -10,7 +10,7 @@ use crate::cluster::*;
 use crate::records::*;
 
 fn build_append(cells: Range<u32>, marker: TokenUpdate, is_reserved: bool) -> Operation {
-    let append = build_cells(cells);
+    let append = build_cells(cells).into();
     Operation::MarkedAppend {
         append,
         marker,

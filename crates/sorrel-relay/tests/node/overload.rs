@@ -24,7 +24,7 @@ fn start_with_large_mailboxes() -> Cluster {
 
 fn start_update(cluster: &mut Cluster, node_index: u32, index: u32, cells: [Range<u32>; 2]) {
     let [append, remove] = cells;
-    let (append, remove) = (build_cells(append), build_ids(remove));
+    let (append, remove) = (build_cells(append).into(), build_ids(remove));
     let operation = Operation::Update { append, remove };
     cluster.start_write(node_index, build_mailbox_id(index), operation);
 }

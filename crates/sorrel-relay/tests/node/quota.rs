@@ -173,7 +173,7 @@ fn only_critical_replica_catches_up_if_the_missing_cells_fit() {
 /// Appends `cells` to [`MAILBOX`] by reserved writes, and returns the last result.
 fn append_reserved(cluster: &mut Cluster, cells: Range<u32>) -> WriteResult {
     let results = cells.map(|index| {
-        let (append, remove) = (build_cells(index..index + 1), Vec::new());
+        let (append, remove) = (build_cells(index..index + 1).into(), Vec::new());
         cluster.write(0, MAILBOX, Operation::ReservedUpdate { append, remove })
     });
     results.fold(RELAY_FULL, |_, result| result)

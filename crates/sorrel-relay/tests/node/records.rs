@@ -39,7 +39,7 @@ pub fn build_tokens(bytes: impl IntoIterator<Item = u8>) -> Vec<ReaderToken> {
 pub fn build_token_update(byte: u8, replaced: impl IntoIterator<Item = u8>) -> TokenUpdate {
     TokenUpdate {
         token: ReaderToken([byte; 16]),
-        replaced: build_tokens(replaced),
+        replaced: build_tokens(replaced).into(),
     }
 }
 

@@ -30,7 +30,7 @@ fn sealed_mailbox_refuses_appends_probes_and_tokens_but_serves_reads_acks_and_re
     for _ in 0..2 {
         assert_eq!(cluster.write(0, MAILBOX, Operation::Seal), SEALED);
     }
-    let (append, remove) = (build_cells(3..4), Vec::new());
+    let (append, remove) = (build_cells(3..4).into(), Vec::new());
     for operation in [
         Operation::ReservedUpdate { append, remove },
         Operation::Probe(build_ids(0..1)),

@@ -121,7 +121,7 @@ fn sheds_appends_before_releases_when_pending_writes_fill_memory() {
     let tags: Vec<_> = (0..1100)
         .map(|_| cluster.start_append(0, MAILBOX, 0..64))
         .collect();
-    let (append, remove) = (Vec::new(), build_ids(0..1));
+    let (append, remove) = (Default::default(), build_ids(0..1));
     let release_tag = cluster.start_write(0, MAILBOX, Operation::Update { append, remove });
     cluster.run_for(SECOND / 10);
     assert!(cluster.list_events(tags[0]).is_empty());

@@ -165,7 +165,10 @@ impl Cluster {
     /// Returns an update with a new token.
     pub(super) fn create_token(&mut self, replaced: Vec<ReaderToken>) -> TokenUpdate {
         let token = ReaderToken(self.clients.rng.random());
-        TokenUpdate { token, replaced }
+        TokenUpdate {
+            token,
+            replaced: replaced.into(),
+        }
     }
 
     /// Appends a new cell. Its marker replaces the last confirmed one.
@@ -338,7 +341,10 @@ impl Cluster {
             let replaced = tokens.split_off(tokens.len().saturating_sub(MAX_READER_TOKENS));
             tokens.push(token);
             ack.cell_ids.extend(cell_ids);
-            ack.token_update = Some(TokenUpdate { token, replaced });
+            ack.token_update = Some(TokenUpdate {
+                token,
+                replaced: replaced.into(),
+            });
         }
         let (_, channel) = &self.clients.credentials[&reader.mailbox];
         let request_nonce = reader.request_nonce;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sorrel_relay::GatewayEvent;
-use sorrel_relay::message::{Operation, PeerMessage, SyncAnswer, TunnelMessage, Vote};
+use sorrel_relay::message::{CellList, Operation, PeerMessage, SyncAnswer, TunnelMessage, Vote};
 use sorrel_simulator::device::{DAY, MINUTE};
 use sorrel_simulator::relay::{
     Cluster, ClusterOptions, FaultKind, MessageFilter, ReadMode, ScheduleOptions, StartDefect,
@@ -12,7 +12,7 @@ use sorrel_simulator::relay::{
 };
 use sorrel_store::EntryState;
 use sorrel_wire::frame::NodeId;
-use sorrel_wire::{CELL_BYTES, Cell};
+use sorrel_wire::CELL_BYTES;
 
 use crate::start_rule::ROLLBACK_KINDS;
 use crate::{A, B, C, MAILBOX, TestResult, start_cluster};
@@ -25,7 +25,7 @@ macro_rules! assert_violation {
 }
 pub(crate) use assert_violation;
 
-fn find_appended_cells(message: &mut PeerMessage) -> Option<&mut Vec<Cell>> {
+fn find_appended_cells(message: &mut PeerMessage) -> Option<&mut CellList> {
     match message {
         PeerMessage::Write { write, .. } => match &mut Arc::make_mut(write).operation {
             Operation::Update { append, .. } => Some(append),
@@ -68,7 +68,7 @@ fn start_with_hidden_difference() -> Result<Cluster, Violation> {
 fn reports_a_confirmation_of_one_copy() -> TestResult {
     let mut cluster = start_cluster()?;
     cluster.set_message_filter(Some(|_, _, message| {
-        find_appended_cells(message).map(Vec::clear);
+        find_appended_cells(message).map(CellList::clear);
         true
     }));
     assert_violation!(

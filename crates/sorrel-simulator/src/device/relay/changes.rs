@@ -107,8 +107,7 @@ impl ModelRelay {
                 self.remove_cell(mailbox_id, cell_id);
             }
             for token in token_update.replaced {
-                let replaced = Vec::new();
-                let change = Change::Token(TokenUpdate { token, replaced });
+                let change = Change::Token(TokenUpdate::from_token(token));
                 self.schedule_resurrection(RelayTask::Spread(mailbox_id, change));
             }
             self.notify_subscriptions(mailbox_id, &[]);
