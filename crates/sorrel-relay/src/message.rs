@@ -157,7 +157,7 @@ pub struct TunnelHeader {
 
 /// Counts from a random origin, so that an answer to a previous process matches nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId(pub u64);
+pub struct RequestId(#[serde(with = "sorrel_wire::byte_array::word")] pub u64);
 
 /// The state of the sender.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,29 @@ pub fn compare_arrays<const N: usize>(left: &[u8; N], right: &[u8; N]) -> Orderi
     (read_word(left).cmp(&read_word(right))).then_with(|| left.cmp(right))
 }
 
+/// Encodes a `u64` as 8 bytes, little-endian. A random one is longer as a varint, and takes a loop.
+pub mod word {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Serializes `value`.
+    #[inline]
+    pub fn serialize<S: Serializer>(value: &u64, output: S) -> Result<S::Ok, S::Error> {
+        match output.is_human_readable() {
+            true => output.serialize_u64(*value),
+            false => super::serialize(&value.to_le_bytes(), output),
+        }
+    }
+
+    /// Deserializes the output of [`serialize`].
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+        match input.is_human_readable() {
+            true => u64::deserialize(input),
+            false => super::deserialize(input).map(u64::from_le_bytes),
+        }
+    }
+}
+
 struct WordVisitor<const N: usize>;
 
 impl<'de, const N: usize> Visitor<'de> for WordVisitor<N> {
