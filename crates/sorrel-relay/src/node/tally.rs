@@ -6,6 +6,15 @@ use sorrel_wire::mailbox::{CellState, WriteResponse};
 
 use crate::message::{Operation, Vote};
 
+/// Returns false if [`count_votes`] has no response for any subset of `votes`.
+pub fn may_decide<'a>(votes: impl Iterator<Item = &'a Vote>, quorum_size: usize) -> bool {
+    let weigh_vote = |vote: &Vote| match vote {
+        Vote::Sealed => quorum_size,
+        _ => usize::from(!vote.is_transient()),
+    };
+    votes.map(weigh_vote).sum::<usize>() >= quorum_size
+}
+
 /// Returns the response so far, and whether further votes cannot improve it. `votes` are those of
 /// distinct replicas in one shard epoch.
 pub fn count_votes<'a>(
