@@ -51,12 +51,12 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
         .expect("encoded types have sequences of known length");
 }
 
-/// Encodes `value` into `output`.
-///
-/// # Panics
-/// If `output` is shorter than [`get_encoded_size`].
-pub fn encode_to_slice<T: Serialize + ?Sized>(value: &T, output: &mut [u8]) {
-    postcard::to_slice(value, output).expect("output has the encoded size");
+/// Encodes `value` into the start of `buffer` and returns that part, or `None` if it does not fit.
+pub fn try_encode_to_slice<'a, T: Serialize + ?Sized>(
+    value: &T,
+    buffer: &'a mut [u8],
+) -> Option<&'a [u8]> {
+    postcard::to_slice(value, buffer).ok().map(|bytes| &*bytes)
 }
 
 /// Returns the length of the encoding of `value` in bytes.

@@ -3,7 +3,7 @@
 //! Merging two states is commutative and idempotent, so repair may copy them in any order.
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use sorrel_store::{Record, StoreError};
 use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate};
 use sorrel_wire::{MailboxId, ReaderToken, codec};
@@ -13,6 +13,9 @@ use super::context::Context;
 use crate::map::MAX_REPLICA_COUNT;
 
 const FORMAT_VERSION: u8 = 1;
+
+/// A value up to this length, which is nearly every one, is encoded in one pass.
+const SHORT_VALUE_BYTES: usize = 64;
 
 /// A merge can leave more than [`MAX_READER_TOKENS`]. Up to this count, updates that do not grow the
 /// set still apply, so its owner can shrink it again.
@@ -27,7 +30,8 @@ pub struct RecordState {
     pub tokens: TokenSet,
     /// Those of the writers.
     pub markers: TokenSet,
-    pub acceptor: Option<Acceptor>,
+    /// Boxed, because only a slot has one, and each ack moves this state several times.
+    pub acceptor: Option<Box<Acceptor>>,
 }
 
 /// Ascending, so the order shows no history.
@@ -47,8 +51,10 @@ impl RecordState {
 
     pub fn encode(&self) -> Record {
         let versioned = (FORMAT_VERSION, self);
-        let mut value = smallvec![0; codec::get_encoded_size(&versioned)];
-        codec::encode_to_slice(&versioned, &mut value);
+        let value = match codec::try_encode_to_slice(&versioned, &mut [0; SHORT_VALUE_BYTES]) {
+            Some(bytes) => SmallVec::from_slice(bytes),
+            None => codec::encode(&versioned).into(),
+        };
         let is_sealed = self.is_sealed;
         Record { is_sealed, value }
     }
@@ -66,7 +72,9 @@ impl RecordState {
         state.is_sealed |= other.is_sealed;
         state.tokens.extend(other.tokens.0);
         state.markers.extend(other.markers.0);
-        state.acceptor = (state.acceptor.into_iter().chain(other.acceptor)).reduce(Acceptor::merge);
+        let acceptors = state.acceptor.into_iter().chain(other.acceptor);
+        state.acceptor =
+            (acceptors.map(|acceptor| *acceptor).reduce(Acceptor::merge)).map(Box::new);
         state
     }
 }

@@ -188,7 +188,9 @@ fn apply_write(
         Operation::Slot(operation) => {
             let previous = context.load_record(&mailbox_id)?;
             let mut record = previous.clone();
-            let vote = Acceptor::compute_vote(&mut record.acceptor, operation);
+            let mut acceptor = record.acceptor.map(|acceptor| *acceptor);
+            let vote = Acceptor::compute_vote(&mut acceptor, operation);
+            record.acceptor = acceptor.map(Box::new);
             subscriptions.replace_record(context, mailbox_id, &previous, &record, &[])?;
             Ok(vote.map_or(Vote::Abstained, |vote| Vote::Slot(vote.into())))
         }
