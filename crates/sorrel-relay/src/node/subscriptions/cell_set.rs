@@ -16,7 +16,7 @@ pub struct CellSet {
 }
 
 #[derive(Default)]
-struct Overflow(HashSet<CellId>);
+struct Overflow(HashSet<u128>);
 
 impl CellSet {
     pub fn count_cells(&self) -> usize {
@@ -25,14 +25,17 @@ impl CellSet {
 
     pub fn contains(&self, cell_id: &CellId) -> bool {
         self.inline.contains(cell_id)
-            || (self.overflow.as_ref()).is_some_and(|set| set.0.contains(cell_id))
+            || (self.overflow.as_ref()).is_some_and(|set| set.0.contains(&convert_id(cell_id)))
     }
 
     /// Adds `cell_id`, which must be absent.
     pub fn insert(&mut self, cell_id: CellId) {
         debug_assert!(!self.contains(&cell_id));
         if self.inline.try_push(cell_id).is_err() {
-            self.overflow.get_or_insert_default().0.insert(cell_id);
+            self.overflow
+                .get_or_insert_default()
+                .0
+                .insert(convert_id(&cell_id));
         }
     }
 
@@ -42,8 +45,14 @@ impl CellSet {
             self.inline.swap_remove(index);
             return true;
         }
-        let is_removed = (self.overflow.as_mut()).is_some_and(|set| set.0.remove(cell_id));
+        let is_removed =
+            (self.overflow.as_mut()).is_some_and(|set| set.0.remove(&convert_id(cell_id)));
         self.overflow.take_if(|set| set.0.is_empty());
         is_removed
     }
+}
+
+/// An array would be hashed after its length, in a second call.
+fn convert_id(cell_id: &CellId) -> u128 {
+    u128::from_ne_bytes(cell_id.0)
 }
