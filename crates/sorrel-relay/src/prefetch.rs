@@ -6,6 +6,8 @@
 //! in a loop that is short enough for the CPU to run many iterations at once. That saves 2.5% of the
 //! CPU per send (`journal/decisions/layout.md`).
 
+use std::collections::VecDeque;
+
 use prefetch_index::prefetch_index;
 
 /// Items per window. What more items load would not fit the first-level cache.
@@ -17,4 +19,14 @@ pub fn prefetch_value<T>(value: &T) {
     let slice = std::slice::from_ref(value);
     prefetch_index(slice, 0);
     prefetch_index(slice, 1);
+}
+
+/// Like [`VecDeque::pop_front`]. An empty `queue` restarts at the start of its buffer, which is cached.
+/// Otherwise it would cycle through all the memory that its largest burst has needed.
+#[inline]
+pub fn pop_or_rewind<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    if queue.is_empty() {
+        queue.clear();
+    }
+    queue.pop_front()
 }

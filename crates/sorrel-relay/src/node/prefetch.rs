@@ -1,23 +1,30 @@
 //! Loads what a window of inputs will need into the CPU's cache. It changes no state.
 
+use prefetch_index::prefetch_index;
 use sorrel_store::{Store, Update};
 
 use super::{GatewayRequest, Input, Node};
 use crate::message::{MailboxWrite, Operation, PeerMessage};
+use crate::prefetch::prefetch_value;
 
 impl<S: Store + 'static> Node<S> {
     /// Overlaps the cache misses of `inputs`, a few dozen that [`Self::handle_input`] gets next.
     pub fn prefetch_inputs(&self, inputs: &[Input]) {
         let subscriptions = &self.components.subscriptions;
+        let get_shard_entry = |update: &Update<'_>| {
+            (self.state.map).get_shard(self.state.get_shard(&update.mailbox_id))
+        };
         for input in inputs {
             if let Input::Peer(_, PeerMessage::Vote { request_id, .. }) = input {
                 self.components.coordinator.prefetch_write(*request_id);
             }
         }
         for (update, _) in inputs.iter().filter_map(|input| self.find_update(input)) {
+            prefetch_value(get_shard_entry(&update));
             subscriptions.prefetch_mailbox(&update.mailbox_id);
         }
         for (update, changes_record) in inputs.iter().filter_map(|input| self.find_update(input)) {
+            prefetch_index(&get_shard_entry(&update).replicas, 0);
             self.state.store.prefetch_update(&update);
             if changes_record {
                 self.state.store.prefetch_record(&update.mailbox_id);
