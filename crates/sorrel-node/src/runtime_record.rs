@@ -4,7 +4,7 @@
 //! file lags, but survives a reboot. It exposes a rollback even if all peers were rolled back too.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use sorrel_control::RuntimeFile;
@@ -13,7 +13,7 @@ use sorrel_relay::NodeConfig;
 use sorrel_relay::map::Incarnation;
 use sorrel_relay::message::DiskHistory;
 use sorrel_store::LogPosition;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 /// The least time between two fsyncs of the position file.
 const POSITION_WRITE_INTERVAL: Duration = Duration::from_millis(300);
@@ -22,8 +22,15 @@ pub struct RuntimeRecord {
     runtime_file: RuntimeFile<4>,
     /// `None` if the state directory is not writable.
     position_file: Option<Arc<RuntimeFile<4>>>,
-    /// What this process has last written to `runtime_file`.
-    values: watch::Sender<Option<[u64; 4]>>,
+    written: Arc<WrittenValues>,
+}
+
+/// What this process has last written to the runtime file. It changes with each commit, for which a
+/// `watch` channel would take nine locks.
+#[derive(Default)]
+struct WrittenValues {
+    values: Mutex<Option<[u64; 4]>>,
+    change_signal: Notify,
 }
 
 impl RuntimeRecord {
@@ -32,7 +39,7 @@ impl RuntimeRecord {
         Ok(Self {
             runtime_file: RuntimeFile::open(config, secrets, "node")?,
             position_file: position_file.inspect_err(log_position_error).ok(),
-            values: watch::Sender::new(None),
+            written: Arc::default(),
         })
     }
 
@@ -57,22 +64,22 @@ impl RuntimeRecord {
             history.position.0,
             loss_number.into(),
         ];
-        self.values.send_replace(Some(values));
+        *self.written.lock_values() = Some(values);
+        self.written.change_signal.notify_one();
         self.runtime_file.write_values(values)
     }
 
     /// Returns a task that keeps the position file up to date. No vote waits for it.
     pub fn create_position_task(&self) -> impl Future<Output = ()> + use<> {
-        let (file, mut receiver) = (self.position_file.clone(), self.values.subscribe());
+        let (file, written) = (self.position_file.clone(), Arc::clone(&self.written));
         async move {
             let mut has_logged_error = false;
-            while let Some(file) = file.clone()
-                && receiver.changed().await.is_ok()
-            {
-                let values = receiver.borrow_and_update().expect("a change sets it");
+            while let Some(file) = file.clone() {
+                written.change_signal.notified().await;
+                let values = written.lock_values().expect("a change sets it");
                 let write = tokio::task::spawn_blocking(move || file.write_durable_values(values));
                 if let Ok(Err(error)) = write.await {
-                    receiver.mark_changed();
+                    written.change_signal.notify_one();
                     if !std::mem::replace(&mut has_logged_error, true) {
                         log_position_error(&error);
                     }
@@ -84,11 +91,18 @@ impl RuntimeRecord {
 
     /// Brings the position file up to date at a clean stop.
     pub fn flush_position(&self) {
-        if let (Some(file), Some(values)) = (&self.position_file, *self.values.borrow())
+        let values = *self.written.lock_values();
+        if let (Some(file), Some(values)) = (&self.position_file, values)
             && let Err(error) = file.write_durable_values(values)
         {
             log_position_error(&error);
         }
+    }
+}
+
+impl WrittenValues {
+    fn lock_values(&self) -> MutexGuard<'_, Option<[u64; 4]>> {
+        self.values.lock().expect("no holder of the lock panics")
     }
 }
 
