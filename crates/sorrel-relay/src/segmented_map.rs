@@ -3,44 +3,83 @@
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 
-use foldhash::HashMap;
 use foldhash::quality::RandomState;
+use foldhash::{HashMap, HashMapExt};
 
 /// At a million entries, a segment grows in about 0.3 ms.
 const SEGMENT_COUNT: usize = 64;
 
+/// A map is split when it reaches this many entries, which takes about as long.
+const MAX_UNSPLIT_COUNT: usize = 7 << 10;
+
 /// It cannot be iterated, because that order would make simulations irreproducible.
-pub struct SegmentedMap<K, V> {
+pub struct SegmentedMap<K, V>(Storage<K, V>);
+
+enum Storage<K, V> {
+    /// A lookup takes one hash and one cache miss less. Most maps stay this small.
+    Unsplit(HashMap<K, V>),
+    Split(Segments<K, V>),
+}
+
+struct Segments<K, V> {
     hasher: RandomState,
-    segments: Box<[HashMap<K, V>; SEGMENT_COUNT]>,
+    maps: Box<[HashMap<K, V>; SEGMENT_COUNT]>,
 }
 
 impl<K, V> Default for SegmentedMap<K, V> {
     fn default() -> Self {
-        Self {
-            hasher: RandomState::default(),
-            segments: Box::new(std::array::from_fn(|_| HashMap::default())),
-        }
+        Self(Storage::Unsplit(HashMap::default()))
     }
 }
 
 impl<K: Hash + Eq, V> SegmentedMap<K, V> {
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.segments[self.get_index(key)].get(key)
+        let map = match &self.0 {
+            Storage::Unsplit(map) => map,
+            Storage::Split(segments) => &segments.maps[segments.get_index(key)],
+        };
+        map.get(key)
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.segments[self.get_index(key)].get_mut(key)
+        self.select_map(key).get_mut(key)
     }
 
     pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
-        self.segments[self.get_index(&key)].entry(key)
+        if let Storage::Unsplit(map) = &mut self.0
+            && map.len() >= MAX_UNSPLIT_COUNT
+        {
+            self.0 = Storage::Split(Segments::from_map(std::mem::take(map)));
+        }
+        self.select_map(&key).entry(key)
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.segments[self.get_index(key)].remove(key)
+        self.select_map(key).remove(key)
+    }
+
+    #[inline]
+    fn select_map(&mut self, key: &K) -> &mut HashMap<K, V> {
+        match &mut self.0 {
+            Storage::Unsplit(map) => map,
+            Storage::Split(segments) => &mut segments.maps[segments.get_index(key)],
+        }
+    }
+}
+
+impl<K: Hash + Eq, V> Segments<K, V> {
+    fn from_map(map: HashMap<K, V>) -> Self {
+        let create_map = |_| HashMap::with_capacity(map.len() / SEGMENT_COUNT);
+        let mut segments = Self {
+            hasher: RandomState::default(),
+            maps: Box::new(std::array::from_fn(create_map)),
+        };
+        for (key, value) in map {
+            segments.maps[segments.get_index(&key)].insert(key, value);
+        }
+        segments
     }
 
     #[inline]
@@ -63,6 +102,8 @@ mod tests {
             (map.remove(&7), map.get(&7), map.get(&8)),
             (Some(7), None, Some(&8))
         );
-        assert!(map.segments.iter().all(|segment| segment.len() < 1 << 12));
+        assert!((8..1 << 16).all(|key| map.get(&key) == Some(&key)));
+        assert!(matches!(map.0, Storage::Split(segments)
+            if segments.maps.iter().all(|segment| segment.len() < 1 << 12)));
     }
 }
