@@ -6,9 +6,10 @@
 
 **Cause.** A remover without the heads names no record. The laptop sees the same as after a deletion that was `sent` before the removal, and applies it.
 
-**Fix.** In part. An author uploads a deletion only after the relay has confirmed a token that follows its signature, which a cut-off node cannot do.
-A modified program, 0.4.0, and a repair answer that is under way skip that check. [The decision](../decisions/deletion-quarantine.md#what-no-rule-can-keep) says why recipients cannot close it.
+**Fix.** Whole for a removed device that runs this release. It uploads a deletion only after the relay has confirmed a token that follows its signature, which a cut-off node cannot do.
+The first fix covered only the outbox. A repair answer sends the deletion instead of each erased record, so answers and redeposits now wait for the same token.
+Open for 0.4.0 and a modified program, which skip that check. [The decision](../decisions/deletion-quarantine.md#what-no-rule-can-keep) says why recipients cannot close it.
 
-**Cost.** One token write and one round trip before each batch of deletions, and before the blobs behind it.
+**Cost.** One token write and one round trip before each batch of deletions, and before the blobs and transfer messages behind it.
 
-**Test.** `test_deletion_quarantine.py`. The simulator's removed devices skip the check, so that they still test the quarantine. `modified_program_erases_nothing_after_a_removal_without_the_heads` shows the case that remains, and is expected to fail.
+**Test.** `test_deletion_quarantine.py`, and `repair_answer_erases_nothing_after_a_removal_without_the_heads` in the simulator's tests. The simulator's removed devices skip the check, so that they still test the quarantine. `modified_program_erases_nothing_after_a_removal_without_the_heads` shows the case that remains, and is expected to fail.

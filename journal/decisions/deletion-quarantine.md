@@ -30,7 +30,15 @@ After relay data loss, a device sees the same whether a dormant member has only 
 If a user ends that wait by a forced removal or an abandonment of the remover, or the remover has returned to a backup, the removal is lost and the device deletes as a member. The oracle exempts a wipe after such a remover's request, and only on a device whose log lacks the removal.
 
 A remover without the heads, or one that joined after the deletion's epoch, got no copy of a `sent` deletion, so its status proves nothing. Discarding such a deletion would undo it in every restore beside a dormant member.
-It is applied, and an unmodified author checks a token before the upload ([49.1](../bugs/bug-49.1-headless-remover.md)). A full fix needs the relay to say which cells a majority had before the seal.
+It is applied, and an unmodified author checks a token before the upload ([49.1](../bugs/bug-49.1-headless-remover.md)). A full fix needs the relay to say which cells a majority had before the seal. These ways around that were examined on paper:
+
+| Option | Why not |
+|---|---|
+| The recipient inspects the deletion's cells. | Repair copies an unconfirmed cell to a majority. |
+| The remover probes for them after its seals. | A cell's ID derives from the record, which the remover lacks. |
+| The author's token names the deletion, and its backup reads that. | A token has 16 bytes, and a new member cannot read the author's mailbox. |
+| The author leaves the deletion's hash as a marker, and the remover names the markers that it reads with its seals. | It could stop a program that is modified after the removal. But 0.4.0 leaves no such marker, so its deletions stay undecided, and a modified program can pose as 0.4.0 unless each member remembers the author's release. |
+| The removal returns only once every replica has the seal. | The cut-off node still stores the deletion. Only its name changes, to one from before the removal. |
 
 ## Wrong guesses
 

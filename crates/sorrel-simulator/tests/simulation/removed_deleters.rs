@@ -107,6 +107,49 @@ fn erases_nothing_after_a_removal_without_the_heads() {
     delete_after_removal_by_backup(false);
 }
 
+/// The laptop has asked the stolen phone for blobs, whose deletion would take their place in the answer.
+#[test]
+fn repair_answer_erases_nothing_after_a_removal_without_the_heads() {
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [laptop, stolen] = simulation.create_group();
+        let mut blobs = send_until_sent(&mut simulation, laptop, 3);
+        simulation.run_until_converged();
+        let backup = simulation.take_backup(stolen);
+        simulation.set_presence(laptop, Presence::Asleep);
+        let link = LinkProperties {
+            latency: 2 * SECOND,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(stolen, link);
+        blobs.extend(send_until_sent(&mut simulation, stolen, 1));
+        send_until_sent(&mut simulation, stolen, 1);
+        simulation.run_for(MINUTE);
+        simulation.damage_cell(laptop, blobs[3]);
+        simulation.set_fault_rates(FaultRates {
+            unsealed_replica: 1.0,
+            ..FaultRates::default()
+        });
+        // The request is still on the slow link when the removal returns.
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(SECOND / 2);
+        simulation.set_presence(laptop, Presence::Asleep);
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+        simulation.force_removal(copy, stolen);
+
+        simulation.delete_blobs(stolen, &blobs);
+        simulation.run_for(10 * MINUTE);
+
+        wake_and_converge(&mut simulation);
+        assert!(
+            blobs[..3]
+                .iter()
+                .all(|&blob| simulation.holds_blob(laptop, blob))
+        );
+    }
+}
+
 /// Known issue 49.1.
 #[test]
 #[should_panic(expected = "removed deleter")]

@@ -103,6 +103,8 @@ pub(crate) struct TransferInputs<'a> {
     pub group: &'a Group,
     pub history: &'a History,
     pub outbox: &'a Outbox,
+    /// The own deletions whose check is running. A message with one of them waits.
+    pub unchecked_ids: &'a [RecordId],
     /// Whether a release of copies from that member's mailbox is unfinished.
     pub has_pending_release: &'a dyn Fn(DeviceId) -> bool,
     pub peers: &'a PeerTable,
@@ -403,7 +405,8 @@ impl Transfers {
                 let address = inputs.group.get_address(peer_id);
                 upload.send_request(address, sealer, None, &mut RunRequests::new(1), context);
             }
-            upload.is_unloaded = due_ids.contains(&peer_id) && !may_load(&upload, context);
+            upload.is_unloaded = due_ids.contains(&peer_id)
+                && (!may_load(&upload, context) || !inputs.unchecked_ids.is_empty());
             self.uploads.insert(peer_id, upload);
         }
         Ok(())
@@ -456,6 +459,9 @@ impl Transfers {
                     true => Vec::new(),
                     false => progress.take_records(inputs.history, is_attached, context)?,
                 };
+                if (records.iter()).any(|record| inputs.unchecked_ids.contains(&record.id)) {
+                    return Ok(None);
+                }
                 let is_deferred = !should_stop && records.is_empty() && !progress.ranges.is_empty();
                 self.has_deferred |= is_deferred;
                 if is_filled && !is_deferred {

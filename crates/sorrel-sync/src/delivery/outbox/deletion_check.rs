@@ -1,13 +1,13 @@
-//! A deletion is uploaded only once the relay has confirmed a token that follows its signature.
+//! A deletion is uploaded only once the relay has confirmed a token that follows its signature, also in a transfer.
 //!
 //! A node that is cut off would store it after the removal of this device. A recipient cannot tell that from a `sent`
 //! one if the remover has no heads.
 
 use std::collections::BTreeMap;
 
-use super::OwnStream;
+use super::{Outbox, OwnStream};
 use crate::base::identity::DeviceId;
-use crate::base::record::BlobId;
+use crate::base::record::{BlobId, RecordId};
 use crate::history::History;
 use crate::mailbox::reader::{Reader, Ticket};
 
@@ -18,6 +18,24 @@ pub(super) struct DeletionCheck {
     /// The outstanding token, and the heads at its request.
     ticket: Option<(Ticket, BTreeMap<DeviceId, u64>)>,
     is_needed: bool,
+}
+
+impl Outbox {
+    /// Keeps those of the own deletions `ids` that no transfer may have yet, and starts their check.
+    pub fn retain_unchecked_deletions(
+        &mut self,
+        ids: &mut Vec<RecordId>,
+        history: &History,
+        reader: &mut Reader,
+    ) {
+        let (check, streams) = (&mut self.deletion_check, &self.stored.streams);
+        check.poll_ticket(reader);
+        ids.retain(|id| {
+            let (sender, seq) = (id.author, id.position.seq);
+            !check.admit_deletion(BlobId { sender, seq }, streams)
+        });
+        check.request_token(streams, history, reader);
+    }
 }
 
 impl DeletionCheck {

@@ -189,6 +189,9 @@ impl Transfers {
         else {
             return Ok(None);
         };
+        if inputs.unchecked_ids.contains(&record.id) {
+            return Ok(None);
+        }
         let secret =
             derive_redeposit_secret(inputs.identities.get_current(), section.number, record.id);
         let batch = encode_record(record.header, record.payload_salt, None);

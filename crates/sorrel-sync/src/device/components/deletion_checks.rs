@@ -184,6 +184,21 @@ impl Components {
         }
     }
 
+    /// Lists the own deletions that a due transfer must not upload yet, and requests their token.
+    #[cfg_attr(not(feature = "simulation"), expect(unused_variables))]
+    pub(super) fn check_transferred_deletions(&mut self, context: &Context) -> Vec<RecordId> {
+        let needs_check = self.transfers.iterate_ids(&self.evictions).next().is_some();
+        #[cfg(feature = "simulation")]
+        let needs_check = needs_check && !context.hooks.skips_deletion_check;
+        if !needs_check {
+            return Vec::new();
+        }
+        let is_sent = |id| self.outbox.is_sent_through(id, &self.history);
+        let mut ids = self.deletions.list_unsent_ids(is_sent);
+        (self.outbox).retain_unchecked_deletions(&mut ids, &self.history, &mut self.reader);
+        ids
+    }
+
     /// Returns whether deletions wait only for a token.
     pub(super) fn has_unchecked_deletions(&self) -> bool {
         let mut senders = self.quarantine.get_senders().keys();
