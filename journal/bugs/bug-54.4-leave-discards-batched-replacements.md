@@ -6,6 +6,8 @@
 
 **Cause.** Only a handover makes the batch due, and the check of a leave counts only due deletions.
 
-**Fix.** Open. A leave would have to sign the batch first.
+**Fix.** An unforced leave makes the batch due and signs it, as a handover does.
 
-**Test.** `test_replacements_before_leave.py`, an expected failure.
+**Cost.** That deletion is exclusive until a member has acknowledged it. So a `leave` without a handover is rejected once if replacements were waiting, as it is just after a `send`.
+
+**Test.** `test_replacements_before_leave.py`, and `leave_signs_the_deletion_of_the_blobs_that_wait_as_replaced` in the simulator's tests.

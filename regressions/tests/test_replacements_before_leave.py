@@ -1,6 +1,5 @@
 """An unforced `leave` discards no deletion of a replaced blob."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Session, create_group, decode_blobs, sync_devices
@@ -9,7 +8,6 @@ from harness.processes import SETUP_TIMEOUT_S, require
 TIMEOUT_OPTION = f"--timeout={SETUP_TIMEOUT_S}s"
 
 
-@pytest.mark.known_issue("54.4")
 def test_leave_signs_the_batched_replacements(root, has_trigger):
     phone, tablet = devices = create_group(Cluster(root).start_all(), "phone tablet")
     blob_id = send_blob(phone, b"version 1", "--retain")

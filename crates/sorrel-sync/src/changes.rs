@@ -233,6 +233,11 @@ impl Changes {
         !self.has_imported() && self.stored.queued.front().is_some_and(is_forced_removal)
     }
 
+    pub fn is_unforced_leave_next(&self) -> bool {
+        (self.stored.queued.front())
+            .is_some_and(|queued| !queued.is_forced && matches!(queued.change, Change::Leave))
+    }
+
     pub fn count_pending(&self) -> usize {
         self.stored.queued.len() + self.stored.logged.len()
     }

@@ -188,6 +188,26 @@ fn handover_signs_the_deletion_of_the_blobs_that_wait_as_replaced() {
     assert_eq!(simulation.list_read_blobs(new_device), [snapshot]);
 }
 
+#[test]
+fn leave_signs_the_deletion_of_the_blobs_that_wait_as_replaced() {
+    let mut simulation = Simulation::from_seed(8);
+    let [phone, tablet] = simulation.create_group();
+    let edits = send_until_sent(&mut simulation, phone, 2);
+    let snapshot = (simulation.try_replace_blobs(phone, b"snapshot", &edits, true)).unwrap();
+    simulation.run_until_converged();
+
+    let results = [(); 2].map(|()| {
+        let change_id = simulation.request_departure(phone, false).unwrap();
+        let result = simulation.wait_for_change(phone, change_id);
+        simulation.run_for(MINUTE);
+        result
+    });
+
+    let rejection = Rejection::ExclusiveBlobs { blob_count: 1 };
+    assert_eq!(results, [Err(rejection), Ok(())]);
+    assert_eq!(simulation.list_shown_blobs(tablet), [snapshot]);
+}
+
 /// The copy has all deletions of its adder, but cannot check them until its original is removed.
 #[test]
 fn backup_of_a_new_device_names_its_original_after_relay_data_loss() {

@@ -81,7 +81,8 @@ impl<S: Storage> Device<S> {
     }
 
     /// Removes this device. Unless `is_forced`, the change is rejected while it has
-    /// [exclusive](super::Status::exclusive_count) blobs.
+    /// [exclusive](super::Status::exclusive_count) blobs. It first signs the deletion of the blobs that wait as
+    /// replaced, which is exclusive until a member has received it.
     pub fn leave_group(&mut self, is_forced: bool) -> Result<ChangeId, DeviceError> {
         self.queue_change(Change::Leave, is_forced, |components| {
             require_membership(components).map(drop)

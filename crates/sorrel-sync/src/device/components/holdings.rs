@@ -80,7 +80,7 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         // No later blob would complete the batch of the replaced ones.
-        if context.handover.is_running() {
+        if context.handover.is_running() || self.changes.is_unforced_leave_next() {
             self.deletions.make_due();
             self.sign_deletions(context)?;
         }
