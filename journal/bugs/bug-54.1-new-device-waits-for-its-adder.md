@@ -6,6 +6,11 @@
 
 **Cause.** The wait for the adder's deletions starts unconditionally, and only the adder's status, removal or abandonment ends it.
 
-**Fix.** Open. The roster entry or the welcome could carry the digests of the adder's deletions. Then any member could supply those, and a group without any would not wait.
+**Fix.** The adder puts the digests of its deletions into the reservation of the link code, which precedes the entry. After 2 s without a cell from the adder, the new device reads them, and fetches records from the other members until it has exactly those deletions.
+The entry and the welcome could not carry them: a member of 0.4.0 repeats both byte for byte, and takes another entry for a fork.
 
-**Test.** `test_dormant_adders.py`, an expected failure.
+The device still waits for its adder if no running member has one of those deletions, if it gets an earlier one of the same author that the adder lacked, if the relay has lost the reservation, or if a rejected addition has made it.
+
+**Cost.** The adder reads its deletions once more. A new device with a silent adder reads one slot, and shows its first entry 2 s later.
+
+**Test.** `test_dormant_adders.py`, two tests with a silent adder in `deletion_transfers.rs`, and `no_process_of_a_new_device_is_synced_while_its_history_is_missing`, which cuts the adder off for good again.

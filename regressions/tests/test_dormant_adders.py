@@ -2,7 +2,6 @@
 
 import subprocess
 
-import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Device, Session, create_group, sync_devices
@@ -10,7 +9,6 @@ from harness.faults import SlowLink
 from harness.processes import SETUP_TIMEOUT_S, require, require_condition, wait_until
 
 
-@pytest.mark.known_issue("54.1")
 def test_new_device_gets_blobs_after_an_interrupted_add(root, has_trigger, timeout_s):
     """The group has never deleted a blob. The tablet stays connected."""
     cluster = Cluster(root).start_all()

@@ -19,8 +19,9 @@ use crate::base::identity::{DeviceId, PublicIdentity};
 use crate::base::limits::MAX_GROUP_DEVICES;
 use crate::base::storage::StorageResult;
 use crate::mailbox::reader::{Reader, Ticket};
+use crate::message::{DeletionDigest, ReservationNote};
 use crate::roster::membership::get_slot_value;
-use crate::roster::{Change, ChangeId, GroupId, LogPosition, Roster, Slot};
+use crate::roster::{Change, ChangeId, GroupId, LogPosition, Roster, Slot, seal_reservation};
 use crate::transport::context::Context;
 use crate::transport::request::Requests;
 
@@ -103,6 +104,8 @@ pub(crate) struct CustodyFacts {
     pub completeness: Option<ChangeResult>,
     /// The blobs that the group could lose with the device that is to leave or be removed.
     pub exclusive_count: u64,
+    /// This device's deletions, if [`Changes::is_reservation_due`].
+    pub deletion_digests: Vec<DeletionDigest>,
 }
 
 impl Changes {
@@ -233,6 +236,14 @@ impl Changes {
         !self.has_imported() && self.stored.queued.front().is_some_and(is_forced_removal)
     }
 
+    /// Returns whether the first queued change is an addition that this process has yet to reserve.
+    pub fn is_reservation_due(&self) -> bool {
+        let is_addition = |queued: &QueuedChange| matches!(queued.change, Change::Add { .. });
+        self.stored.queued.front().is_some_and(is_addition)
+            && (self.check.as_ref())
+                .is_some_and(|check| matches!(check.link_code, LinkCodeCheck::Unchecked))
+    }
+
     pub fn is_unforced_leave_next(&self) -> bool {
         (self.stored.queued.front())
             .is_some_and(|queued| !queued.is_forced && matches!(queued.change, Change::Leave))
@@ -353,9 +364,10 @@ impl Changes {
                 }
                 Change::Add {
                     public_identity, ..
-                } => check
-                    .link_code
-                    .poll(public_identity, roster.get_group_id(), context),
+                } => {
+                    let ids = (roster.get_group_id(), queued.id);
+                    (check.link_code).poll(public_identity, ids, &facts.deletion_digests, context)
+                }
                 Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
                 // A restricted copy has requested it in a full group, and has then joined beside its original.
                 Change::Remove(_) if !may_change_roster => Some(Err(Rejection::Restored)),
@@ -418,16 +430,19 @@ impl Changes {
 }
 
 impl LinkCodeCheck {
-    /// Reserves the code for this group, and requires that no member has welcomed its device before.
+    /// Reserves the code for this group, and requires that no member has welcomed its device before. The
+    /// reservation tells that device which deletions to await, if this one goes offline before it has pushed them.
     fn poll(
         &mut self,
         public_identity: &PublicIdentity,
-        group_id: GroupId,
+        ids @ (group_id, _): (GroupId, ChangeId),
+        digests: &[DeletionDigest],
         context: &mut Context,
     ) -> Option<ChangeResult> {
         let slot = Slot::for_reservation(public_identity);
         if let Self::Unchecked = self {
-            let claim = WriteOperation::ClaimSlot(slot.seal(&group_id));
+            let note = ReservationNote::new(digests);
+            let claim = WriteOperation::ClaimSlot(seal_reservation(public_identity, ids, &note));
             let mut requests = Requests::new(&slot.get_address(), claim);
             requests.push(
                 &Slot::for_welcome(public_identity).get_address(),

@@ -417,6 +417,8 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<Entry>("entry.txt");
     fixtures.assert_samples::<(legacy::v1::FirstEntry, Signature)>("first-entry.txt");
     fixtures.assert_samples::<GroupId>("reservation.txt");
+    Fixtures::new("device-messages", 3)
+        .assert_samples::<message::ReservationNote>("reservation-note.txt");
     fixtures.assert_samples::<WakeTicket>("published-ticket.txt");
     fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
     fixtures.assert_samples::<legacy::v1::SignedWelcome>("signed-welcome.txt");

@@ -18,7 +18,8 @@ pub(crate) use self::entry::{
     Change, Entry, GroupId, Member, Members, SealedSecret, SealedWelcome, Welcome,
 };
 pub(crate) use self::slot::{
-    Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key, open_welcome,
+    Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key, open_reservation_note,
+    open_welcome, seal_reservation,
 };
 pub(crate) use self::transition::{Transition, store_inherited};
 use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};

@@ -61,6 +61,66 @@ fn new_device_reads_nothing_before_the_deletions_of_a_slow_adder() {
     assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
 }
 
+/// Returns a new device of which `adder` has written only the roster entry and the welcome.
+fn interrupt_addition(simulation: &mut Simulation, adder: DeviceHandle) -> DeviceHandle {
+    let (new_device, link_code) = simulation.link_device();
+    simulation.drop_updates(adder, new_device);
+    (simulation.request_addition(adder, &link_code, true)).unwrap();
+    simulation.run_until(|simulation| simulation.list_roster(new_device).contains(&adder));
+    simulation.set_presence(adder, Presence::Asleep);
+    simulation.cancel_update_faults();
+    new_device
+}
+
+#[test]
+fn new_device_gets_the_deletions_of_its_silent_adder_from_another_member() {
+    for is_pruned in [false, true] {
+        let mut simulation = Simulation::from_seed(9);
+        let [phone, tablet, laptop] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, laptop, 2);
+        simulation.run_until_converged();
+        simulation.delete_blobs(tablet, &blobs[..1]);
+        simulation.run_sessions(DAY, 2);
+        if is_pruned {
+            simulation.prune(tablet);
+        }
+        simulation.set_presence(laptop, Presence::Asleep);
+        simulation.set_presences(&[phone, tablet], Presence::Online);
+        let new_device = interrupt_addition(&mut simulation, phone);
+
+        let later = send_until_sent(&mut simulation, tablet, 1);
+        simulation.run_for(MINUTE);
+
+        let mut shown_blobs = simulation.list_shown_blobs(new_device);
+        assert_eq!(shown_blobs.pop(), Some(later[0]), "is_pruned={is_pruned}");
+        assert_eq!(shown_blobs, &blobs[1..2 - usize::from(is_pruned)]);
+        wake_and_converge(&mut simulation);
+    }
+}
+
+#[test]
+fn new_device_of_a_silent_adder_reads_nothing_until_a_member_has_its_deletions() {
+    let mut simulation = Simulation::from_seed(10);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 2);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    evict_copies(&mut simulation, laptop);
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.set_presence(phone, Presence::Online);
+    let new_device = interrupt_addition(&mut simulation, phone);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), []);
+    simulation.set_presence(tablet, Presence::Online);
+    wait_until_synced(&mut simulation, new_device);
+
+    assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
+    wake_and_converge(&mut simulation);
+}
+
 #[test]
 fn backup_gets_a_deletion_that_its_peer_has_never_had_in_a_stream() {
     let mut simulation = Simulation::from_seed(3);

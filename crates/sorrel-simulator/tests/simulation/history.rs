@@ -252,7 +252,6 @@ fn no_process_of_a_new_device_is_synced_while_its_history_is_missing() {
             .unwrap();
         assert_waiting(&mut simulation, new_device, 0);
         simulation.set_presence(holder, Presence::Online);
-        simulation.cancel_update_faults();
         simulation.run_until(|simulation| has_synced(simulation, new_device));
         assert_eq!(simulation.list_inbox(new_device), blobs, "seed={seed}");
     }

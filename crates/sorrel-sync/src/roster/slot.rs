@@ -10,7 +10,7 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
 use sorrel_wire::{ReadKey, WriteKey, codec};
 
-use super::{GroupId, SealedWelcome, Transition, Welcome};
+use super::{ChangeId, GroupId, SealedWelcome, Transition, Welcome};
 use crate::base::identity::{DeviceId, Identity, PublicIdentity, Secret};
 use crate::transport::request::Requests;
 use crate::transport::session::Address;
@@ -28,6 +28,9 @@ pub(crate) struct Slot(Secret);
 /// The value of a welcome slot: the welcome, the signature of one to an imported epoch 0, and the
 /// encrypted transitions. Padding decodes as no signature and no transitions.
 type WelcomeContent = (SealedWelcome, Option<(DeviceId, Signature)>, Vec<u8>);
+
+/// The value of a reservation slot: the group, and an encrypted note for the new device. Padding decodes as no note.
+type ReservationContent = (GroupId, Vec<u8>);
 
 /// What tells a new member its first epoch.
 pub(crate) struct WelcomeWrites {
@@ -80,6 +83,31 @@ pub(crate) fn open_welcome(
     Some((welcome, transitions.unwrap_or_default()))
 }
 
+/// Returns the value that reserves the link code of `public_identity` for the addition `change_id` to `group_id`.
+pub(crate) fn seal_reservation(
+    public_identity: &PublicIdentity,
+    (group_id, change_id): (GroupId, ChangeId),
+    note: &impl Serialize,
+) -> SlotValue {
+    let note = Slot::for_reservation_note(public_identity, change_id).encrypt(note, 0);
+    let content: ReservationContent = (group_id, note);
+    Slot::for_reservation(public_identity).seal(&content)
+}
+
+/// Returns the note of a reservation, or `None` if that is from another addition than `change_id`. One of 0.4.0 has
+/// the default.
+pub(crate) fn open_reservation_note<T: DeserializeOwned + Default>(
+    value: &SlotValue,
+    public_identity: &PublicIdentity,
+    change_id: ChangeId,
+) -> Option<T> {
+    let (_, note): ReservationContent = Slot::for_reservation(public_identity).open(value)?;
+    match note.is_empty() {
+        true => Some(T::default()),
+        false => Slot::for_reservation_note(public_identity, change_id).decrypt(&note),
+    }
+}
+
 /// Returns the key of the mailbox whose seal tells the owner of `public_identity` to read its welcome.
 pub(crate) fn derive_welcome_signal_key(public_identity: &PublicIdentity) -> ReadKey {
     ReadKey(
@@ -127,6 +155,11 @@ impl Slot {
     /// Returns the key of the transitions in a welcome slot, which the link code alone must not open.
     fn for_transitions(welcome: &Welcome) -> Self {
         Self(welcome.secret.derive("welcome transitions", &[]))
+    }
+
+    /// Returns the key of the note in a reservation slot, which the link code alone must not open.
+    fn for_reservation_note(public_identity: &PublicIdentity, change_id: ChangeId) -> Self {
+        Self((public_identity.bootstrap_secret).derive("reservation note", &change_id.0))
     }
 
     pub fn get_address(&self) -> Address {

@@ -8,7 +8,7 @@ use sorrel_wire::mailbox::WriteOperation;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{WriteKey, codec};
 
-use super::{Entry, Epoch, Roster, Slot};
+use super::{ChangeId, Entry, Epoch, Roster, Slot};
 use crate::base::database::{Database, Singleton};
 use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
@@ -28,6 +28,10 @@ pub(crate) struct Transition {
 impl Transition {
     pub fn get_author(&self) -> DeviceId {
         self.entry.body.author
+    }
+
+    pub fn get_change_id(&self) -> ChangeId {
+        self.entry.body.change_id
     }
 
     /// Returns the claim of each attempt's slot, and the value that the last one must have.

@@ -81,6 +81,7 @@ impl Repair {
                     .may_hold_lost_blob(inputs.history, id, seq, peer_id)
             };
             peer_id != inputs.group.own_id
+                && Some(peer_id) != inputs.pusher_id
                 && (has_deferred || member.previous_id.is_some() || ends.iter().any(holds_end))
         });
         for (peer_id, _) in sources {

@@ -81,6 +81,9 @@ impl Components {
             (self.quarantine.get_senders().clone().into_iter())
                 .partition(|(id, _)| self.roster.is_member(*id));
         for (sender, state) in members {
+            if self.awaits_adder_status(sender) {
+                continue;
+            }
             // The mailbox of an earlier epoch was sealed before the log was read to its end.
             if Some(state.epoch) < self.roster.get_epoch()
                 && !state.follows_relay_loss
@@ -202,7 +205,8 @@ impl Components {
     /// Returns whether deletions wait only for a token.
     pub(super) fn has_unchecked_deletions(&self) -> bool {
         let mut senders = self.quarantine.get_senders().keys();
-        senders.any(|&id| self.roster.is_member(id)) && self.is_epoch_proven()
+        senders.any(|&id| self.roster.is_member(id) && !self.awaits_adder_status(id))
+            && self.is_epoch_proven()
     }
 
     /// Returns whether deletions wait for the proof of the epoch. No answer can close their gaps until then.
@@ -210,10 +214,8 @@ impl Components {
         !self.quarantine.get_senders().is_empty() && !self.is_epoch_proven()
     }
 
-    /// A new device also needs the public identities of the authors, which its adder sends.
     fn is_epoch_proven(&self) -> bool {
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
-            && !self.awaits_adder_status()
     }
 
     /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained.

@@ -1,7 +1,8 @@
 //! The deletions that travel outside their streams, and the waits for them.
 //!
 //! A member that lacks a deletion may send a new device the deleted blob. So the adder pushes all its deletions, and
-//! the new device's app gets no entry until those have arrived. An entry of an erased blob has no bytes.
+//! the new device's app gets no entry until those have arrived. An entry of an erased blob has no bytes. If the adder
+//! falls silent, any member may supply them: the reservation of the link code has their digests.
 //!
 //! A status overtakes the cells that it follows. So one that says that attachments are confirmed, in an answer or in a
 //! push, counts only after a further drain.
@@ -9,15 +10,20 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use sorrel_wire::mailbox::WriteOperation;
 
 use super::Components;
 use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
 use crate::base::timers::Timer;
+use crate::base::timing::REPLY_TIMEOUT;
 use crate::history::BranchId;
-use crate::message::{DeletionDigest, Inventory, Status};
+use crate::message::{DeletionDigest, Inventory, ReservationNote, Status};
 use crate::roster::group::Group;
+use crate::roster::membership::get_slot_value;
+use crate::roster::{ChangeId, Slot, open_reservation_note};
 use crate::transport::context::Context;
+use crate::transport::request::Requests;
 
 /// Most data cells in a round trip that show no download to be under way.
 const MAX_IDLE_CELL_COUNT: u64 = 16;
@@ -26,9 +32,13 @@ const MAX_IDLE_CELL_COUNT: u64 = 16;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AdderWait {
     adder_id: DeviceId,
+    change_id: ChangeId,
     state: PushState,
-    /// The adder's, if a status has had them. A device with little free space ends no drain until its app has pruned.
+    /// The adder's, from its status or its reservation. A device with little free space ends no drain until its app
+    /// has pruned.
     digests: Option<Vec<DeletionDigest>>,
+    /// The adder has been silent for [`REPLY_TIMEOUT`], and the reservation is read if that was needed.
+    has_timed_out: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,9 +79,59 @@ impl Components {
         self.find_awaited_adder().filter(|_| !is_blocked)
     }
 
-    /// Returns whether the status is missing that has the public identities for the adder's deletions.
-    pub(super) fn awaits_adder_status(&self) -> bool {
-        self.find_awaited_adder().is_some() && self.has_push_state(PushState::Unknown)
+    /// Returns whether `sender` is the adder, and the status is missing that has the public identities for its deletions.
+    pub(super) fn awaits_adder_status(&self, sender: DeviceId) -> bool {
+        self.find_awaited_adder() == Some(sender) && self.has_push_state(PushState::Unknown)
+    }
+
+    /// Returns whether the device may ask for missing records. While its adder pushes, the answers would repeat that.
+    pub(super) fn may_repair(&self) -> bool {
+        (self.adder_wait.as_ref()).is_none_or(|wait| wait.has_timed_out && wait.digests.is_some())
+    }
+
+    /// Postpones the timeout if `sender` is the awaited adder.
+    pub(super) fn record_adder_activity(&self, sender: DeviceId, context: &mut Context) {
+        if self.find_awaited_adder() == Some(sender) && context.timers.is_set(Timer::AdderSilence) {
+            context.timers.restart(Timer::AdderSilence, REPLY_TIMEOUT);
+        }
+    }
+
+    /// Once the adder is silent, finds out which deletions it had, so that other members can end the wait.
+    pub(super) fn drive_adder_wait(&mut self, context: &mut Context) -> StorageResult {
+        let is_pending =
+            |wait: &&AdderWait| !wait.has_timed_out && wait.state != PushState::Confirmed;
+        let Some(wait) = self.adder_wait.as_ref().filter(is_pending) else {
+            self.reservation_read = None;
+            context.timers.stop(Timer::AdderSilence);
+            return Ok(());
+        };
+        if self.reader.is_checked() {
+            context.timers.start(Timer::AdderSilence, REPLY_TIMEOUT);
+        }
+        if !context.timers.is_expired(Timer::AdderSilence) && self.reservation_read.is_none() {
+            return Ok(());
+        }
+        let mut digests = wait.digests.clone();
+        if digests.is_none() {
+            let public_identity = &self.identities.get_first().public_identity;
+            let read = self.reservation_read.get_or_insert_with(|| {
+                let address = Slot::for_reservation(public_identity).get_address();
+                Requests::new(&address, WriteOperation::ReadSlot)
+            });
+            let Some(mut responses) = read.poll(context) else {
+                return Ok(());
+            };
+            digests = (responses.pop().and_then(get_slot_value))
+                .and_then(|value| open_reservation_note(&value, public_identity, wait.change_id))
+                .and_then(ReservationNote::into_digests);
+        }
+        if let Some(wait) = &mut *self.adder_wait {
+            (wait.digests, wait.has_timed_out) = (digests, true);
+        }
+        self.reservation_read = None;
+        context.timers.stop(Timer::AdderSilence);
+        self.repeat_drain_steps();
+        self.compare_adder_deletions(context)
     }
 
     /// Starts the wait of a device that has just read its welcome.
@@ -80,8 +140,10 @@ impl Components {
         let transition = (self.roster).load_transition(first_epoch, &mut context.database)?;
         *self.adder_wait = transition.map(|transition| AdderWait {
             adder_id: transition.get_author(),
+            change_id: transition.get_change_id(),
             state: PushState::Unknown,
             digests: None,
+            has_timed_out: false,
         });
         Ok(())
     }
