@@ -7,7 +7,7 @@
 **Cause.** A quarantined deletion is a gap in its stream, and leaves the quarantine only after the recovery.
 
 **Fix.** A gap that has only such deletions and the records that they list is deferred, if records wait for it. The device stays `waiting`.
-The stream of a restored author is not deferred, because its repetition of a deleted blob is a `Duplicate` only behind the deletion.
+At first that omitted the streams of restored authors ([54.3](bug-54.3-restored-deleter-hides-later-blobs.md)).
 
 **Cost.** The app gets a `Deferred` entry, and the `Deletion` out of order.
 

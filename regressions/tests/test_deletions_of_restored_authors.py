@@ -1,13 +1,11 @@
 """After relay data loss, a quarantined deletion delays no later blob of a restored author."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Session, create_group, sync_devices
 from harness.processes import require, wait_until
 
 
-@pytest.mark.known_issue("54.3")
 def test_blobs_of_a_restored_author_arrive_after_relay_data_loss(root, has_trigger, timeout_s):
     """Every member has seen the restore before the deletion. The tablet is then dormant."""
     cluster = Cluster(root).start_all()

@@ -227,6 +227,40 @@ fn deletion_from_before_a_relay_loss_delays_no_later_blob() {
     }
 }
 
+/// The tablet never gets the draft, so only the deletion makes its repetition a `Duplicate`.
+#[test]
+fn deletion_of_a_restored_author_delays_only_a_repetition() {
+    for (seed, is_repetition_late) in [(6, false), (7, true)] {
+        let (mut simulation, [original, tablet, laptop], _) = create_family(seed);
+        let backup = simulation.take_closed_backup(original);
+        send_until_sent(&mut simulation, original, 1);
+        let phone = simulation.restore_backup(&backup);
+        simulation.run_until_converged();
+        simulation.set_presences(&[tablet, laptop], Presence::Asleep);
+        let draft = simulation.send_blob(original, b"draft");
+        simulation.run_for(MINUTE);
+        simulation.delete_blobs(phone, &[draft]);
+        let later = send_until_sent(&mut simulation, phone, 1);
+        simulation.set_presence(original, Presence::Asleep);
+        if !is_repetition_late {
+            simulation.try_repeat_blob(phone, b"draft").unwrap();
+        }
+        simulation.wipe_relay();
+
+        simulation.set_presence(tablet, Presence::Online);
+        simulation.run_for(10 * MINUTE);
+        if is_repetition_late {
+            simulation.restart(tablet);
+            simulation.try_repeat_blob(phone, b"draft").unwrap();
+            simulation.run_for(10 * MINUTE);
+        }
+
+        assert_eq!(simulation.list_inbox(tablet).last(), later.last());
+        wake_and_converge(&mut simulation);
+        assert_eq!(simulation.list_shown_blobs(tablet).last(), later.last());
+    }
+}
+
 #[test]
 fn rejects_the_addition_of_a_member_with_the_other_right() {
     for first_right in [false, true] {

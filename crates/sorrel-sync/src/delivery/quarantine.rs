@@ -14,7 +14,7 @@ use crate::base::encoding::Tagged;
 use crate::base::identity::DeviceId;
 use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
-use crate::history::{ArrivedRecord, StoredRecord};
+use crate::history::{ArrivedRecord, DeletionList, ListedHashes, StoredRecord};
 use crate::mailbox::reader::{Reader, Ticket};
 use crate::message::Attachment;
 
@@ -25,6 +25,8 @@ pub(crate) struct Quarantine {
     /// The deletions of members from before the end of the drain have left. Later ones count as in flight.
     pub is_backlog_checked: bool,
     gap_state: Option<(u64, u64)>,
+    /// An entry has left since [`Self::take_shrinkage`].
+    has_shrunk: bool,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -39,6 +41,10 @@ pub(crate) struct StoredQuarantine {
     /// This device counts as a member of epoch 0.
     #[n(3)]
     announced_epochs: BTreeMap<u64, u64>,
+    /// A stream has continued after an entry since the quarantine was last empty.
+    #[n(4)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    has_deferred_entry: Option<bool>,
 }
 
 #[derive(Clone, Copy, Default, Encode, Decode)]
@@ -107,6 +113,33 @@ impl Quarantine {
         self.gap_state.replace(state) != Some(state)
     }
 
+    /// Notes that a stream continues after an entry.
+    pub fn record_deferral(&mut self) {
+        self.stored.has_deferred_entry = Some(true);
+    }
+
+    /// Returns whether an entry has left since the last call, for which repetitions may have waited.
+    pub fn take_shrinkage(&mut self) -> bool {
+        let has_shrunk =
+            std::mem::take(&mut self.has_shrunk) && self.stored.has_deferred_entry.is_some();
+        if has_shrunk && self.stored.senders.is_empty() {
+            self.stored.has_deferred_entry = None;
+        }
+        has_shrunk
+    }
+
+    /// Returns the hashes whose repetitions must wait. There are none unless a stream has continued after an entry.
+    pub fn load_listed_hashes(&self, database: &mut Database) -> StorageResult<ListedHashes> {
+        let (mut hashes, prefix) = (ListedHashes::default(), Table::QuarantinedDeletion);
+        let mut scan = PagedScan::<QuarantinedDeletion>::with_prefix(Key::new(prefix));
+        while self.stored.has_deferred_entry.is_some()
+            && let Some((_, deletion)) = scan.read_next(database)?
+        {
+            hashes.insert_list(&DeletionList::decode(&deletion.payload), database)?;
+        }
+        Ok(hashes)
+    }
+
     /// Stores a deletion that `sender` has written to the mailbox of `epoch`, or to an earlier one.
     pub fn insert_deletion(
         &mut self,
@@ -156,6 +189,7 @@ impl Quarantine {
             return Ok(None);
         };
         database.delete(get_key(sender, id))?;
+        self.has_shrunk = true;
         if (database.scan_prefix::<QuarantinedDeletion>(get_prefix(sender), 1)?).is_empty() {
             self.stored.senders.remove(&sender);
         }

@@ -80,10 +80,10 @@ impl Repair {
         self.raise_skip_epoch(last.author, epoch);
     }
 
-    /// Defers the gap that ends at `last`, without which this device is not `synced`.
+    /// Defers the gap above `common_seq` that ends at `last`, without which this device is not `synced`.
     pub fn defer_owed_gap(
         &mut self,
-        last: RecordId,
+        (last, common_seq): (RecordId, u64),
         group: &Group,
         (history, roster): (&mut History, &Roster),
         context: &mut Context,
@@ -92,7 +92,7 @@ impl Repair {
         self.raise_skip_epoch(last.author, group.epoch + 1);
         history.skip_gap(
             last,
-            None,
+            Some(common_seq),
             GapOutcome::Deferred(DeferralReason::Owed),
             roster,
             context,

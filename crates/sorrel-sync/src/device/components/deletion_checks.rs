@@ -98,6 +98,11 @@ impl Components {
             self.resolve_former_senders(former_senders, context)?;
             (self.quarantine).record_announcement(0, self.roster.get_epoch().unwrap_or(0));
         }
+        if self.quarantine.take_shrinkage() {
+            self.history.listed_hashes =
+                self.quarantine.load_listed_hashes(&mut context.database)?;
+            self.history.retry_repetitions(&self.roster, context)?;
+        }
         self.quarantine.is_backlog_checked |= has_read_cells && !self.has_unchecked_deletions();
         Ok(())
     }
@@ -131,29 +136,28 @@ impl Components {
                 parents.extend(DeletionList::decode(&deletion.payload).iterate_parents());
             }
         }
-        while let Some(last) = self.find_quarantined_gap(&parents, context)? {
-            (self.repair).defer_owed_gap(
-                last,
-                group,
-                (&mut self.history, &self.roster),
-                context,
-            )?;
+        let mut has_hashes = false;
+        while let Some(gap) = self.find_quarantined_gap(&parents, context)? {
+            if !std::mem::replace(&mut has_hashes, true) {
+                self.quarantine.record_deferral();
+                self.history.listed_hashes =
+                    self.quarantine.load_listed_hashes(&mut context.database)?;
+            }
+            (self.repair).defer_owed_gap(gap, group, (&mut self.history, &self.roster), context)?;
         }
         Ok(())
     }
 
-    /// Returns the last record of a gap for which records wait, and which `parents` and the stored deletions describe.
+    /// Returns the last record of a gap for which records wait, and which `parents` and the stored deletions describe,
+    /// and the number of the record before that gap.
     fn find_quarantined_gap(
         &mut self,
         parents: &BTreeMap<RecordId, Position>,
         context: &mut Context,
-    ) -> StorageResult<Option<RecordId>> {
+    ) -> StorageResult<Option<(RecordId, u64)>> {
         let (history, database) = (&mut self.history, &mut context.database);
-        for last in history.list_lowest_gaps(&self.roster, database)? {
-            // A restored device repeats a deleted blob only behind its deletion, which makes it a `Duplicate`.
+        for last in history.list_blocking_gaps(&self.roster, database)? {
             if !parents.contains_key(&last)
-                || self.roster.is_copy(last.author)
-                || history.has_copy(last.author, &self.roster)
                 || history
                     .list_waiting_authors(last.author, database)?
                     .is_empty()
@@ -163,7 +167,7 @@ impl Components {
             let mut id = last;
             loop {
                 if id.position.seq == 0 || history.locate_record(id, database)?.is_some() {
-                    return Ok(Some(last));
+                    return Ok(Some((last, id.position.seq)));
                 }
                 let parent = match parents.get(&id) {
                     Some(&parent) => Some(parent),
