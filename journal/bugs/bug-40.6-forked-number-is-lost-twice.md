@@ -4,8 +4,10 @@
 
 **Symptom.** A device reads `Lost` for number 32, and then for 30 to 32.
 
-**Cause.** Read, not traced: a lost gap inside a deferred range stays deferred as a part of it, and `report_deferred_losses` always names the end of each part.
+**Cause.** A gap inside a deferred range may be on another branch, so its last number is reported as soon as every member lacks it. Its earlier numbers stay deferred under that end, and `report_deferred_losses` named each end again.
 
-**Fix.** Open. No blob is lost by it, and the device does not wait.
+**Fix.** The device stores which deferred ends have their report. The numbers alone cannot tell, because another branch may have had a record with that number.
 
-**Test.** `forked_stream_has_one_loss_report_per_number` runs the first seed, and is expected to fail.
+**Cost.** One record ID per such end, until the deferral is over.
+
+**Test.** `forked_stream_has_one_loss_report_per_number`, now a script.

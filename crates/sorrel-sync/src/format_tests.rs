@@ -125,6 +125,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         WasCopied,
         UpgradeHeads,
         UnreportedDeletions,
+        ReportedEnds,
     ]
 };
 
@@ -249,7 +250,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<Option<u64>>
         }
         Singleton::RelayKey => Fixtures::assert_samples::<Option<StoredRelayKey>>,
-        Singleton::UnreportedDeletions => Fixtures::assert_samples::<BTreeSet<RecordId>>,
+        Singleton::UnreportedDeletions | Singleton::ReportedEnds => {
+            Fixtures::assert_samples::<BTreeSet<RecordId>>
+        }
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::Deferrals => Fixtures::assert_samples::<ByDevice<history::Deferral>>,
         Singleton::Keys => Fixtures::assert_samples::<history::StoredKeys>,

@@ -287,3 +287,40 @@ fn reports_the_loss_of_a_fork_with_a_backfilled_number() {
         "deferred 1-1, blob 2, backfill 1, lost 1-1"
     );
 }
+
+/// The copy has only the last blob of its original, whose arrival reveals a lost gap inside the deferred one.
+#[test]
+fn forked_stream_has_one_loss_report_per_number() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, phone] = simulation.create_group();
+    send_until_sent(&mut simulation, original, 1);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(original);
+    send_until_sent(&mut simulation, original, 3);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(phone), 4);
+    send_until_sent(&mut simulation, original, 1);
+    simulation.destroy(original);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until_converged_with_removals();
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(phone), 1);
+    simulation.set_presence(copy, Presence::Asleep);
+    let tablet = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_status(tablet).deferred_count, 5);
+
+    wake_and_converge(&mut simulation);
+
+    let entries = simulation.read_stored_inbox(tablet).into_iter();
+    let mut lost_seqs = Vec::from_iter(entries.flat_map(|entry| match entry.content {
+        InboxContent::Lost {
+            first_seq,
+            last_seq,
+            ..
+        } => Vec::from_iter(first_seq..=last_seq),
+        _ => Vec::new(),
+    }));
+    lost_seqs.sort();
+    assert_eq!(lost_seqs, [2, 3, 4]);
+}

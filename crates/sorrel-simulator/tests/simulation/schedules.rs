@@ -95,14 +95,7 @@ fn the_same_seed_gives_the_same_trace() {
     assert_ne!(digests[0], digests[1]);
 }
 
-/// Known issue 40.6. A change of the protocol can change this schedule, and then needs another seed.
-#[test]
-#[should_panic(expected = "reopened loss")]
-fn forked_stream_has_one_loss_report_per_number() {
-    run_seeds(41_000_786..41_000_787, Profile::Deletion);
-}
-
-/// Known issue 40.7. The same applies to its seed.
+/// Known issue 40.7. A change of the protocol can change this schedule, and then needs another seed.
 #[test]
 #[should_panic(expected = "stalled handover")]
 fn handover_ends_beside_a_dormant_member_after_losses() {

@@ -105,7 +105,10 @@ impl History {
                     first_seq,
                 };
                 // The records with these numbers may be those of another branch.
-                if self.may_be_forked(gap.last, roster) && applied_seqs.overlaps(&gap.get_seqs()) {
+                if !self.take_reported_end(gap.last)
+                    && self.may_be_forked(gap.last, roster)
+                    && applied_seqs.overlaps(&gap.get_seqs())
+                {
                     let mut lost_seqs = &seqs & &SeqSet::from([1..=end.seq]);
                     lost_seqs.insert(end.seq..=end.seq);
                     seqs.remove(1..=end.seq);
@@ -169,12 +172,18 @@ impl History {
         if !self.deferrals.contains_key(&id.author) {
             return;
         }
+        self.take_reported_end(id);
         let deferral = self.deferrals.entry(id.author).or_default();
         deferral.gaps.remove(&id.position);
         deferral.seqs.remove(id.position.seq..=id.position.seq);
         if deferral.gaps.is_empty() && deferral.seqs.is_empty() {
             self.deferrals.remove(&id.author);
         }
+    }
+
+    /// Returns whether the deferred `end`, whose deferral is over, has had a `Lost` entry.
+    fn take_reported_end(&mut self, end: RecordId) -> bool {
+        self.reported_ends.contains(&end) && self.reported_ends.remove(&end)
     }
 }
 
