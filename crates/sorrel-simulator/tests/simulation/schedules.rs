@@ -51,6 +51,14 @@ fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 5000);
 }
 
+/// Bugs 57.1 and 57.2.
+#[test]
+fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {
+    for seed in [57_000_092, 57_000_204] {
+        run_seeds(seed..seed + 1, Profile::Deletion);
+    }
+}
+
 #[test]
 fn shows_the_same_notes_on_every_member_and_in_the_archive() {
     let summaries = run_seeds(0..100, Profile::Notes);

@@ -57,7 +57,8 @@ impl Repair {
     /// Asks every member for deferred records. A backup or a clone may also have what every other member had
     /// lost or pruned, so each is asked for lost ones. So is a member that has got them since.
     ///
-    /// An answer follows its records. If a new drain has not brought them, the relay has lost or released them.
+    /// An answer follows its records. If a new drain has not brought them, the relay has lost or released them,
+    /// unless they are deletions in quarantine. An answer with attachments causes a drain, so that would never end.
     pub(super) fn request_lost_records(
         &mut self,
         inputs: RepairInputs,
@@ -88,7 +89,8 @@ impl Repair {
             let is_repeat = self
                 .get_request(peer_id)
                 .is_some_and(|request| request.ranges == ranges);
-            let is_due = !is_repeat || is_new_drain && !self.awaits_answer(peer_id);
+            let is_due = !is_repeat
+                || is_new_drain && !inputs.has_blocked_deletions && !self.awaits_answer(peer_id);
             // A member that lacks them answers an open request again once it has them.
             if is_due && self.may_hold(peer_id, &ranges) || has_deferred && !is_repeat {
                 self.send_request(peer_id, ranges.clone(), inputs.exchange, context);

@@ -123,7 +123,9 @@ impl Components {
                 .copied()
                 .filter(is_blocked),
         );
+        // An app that awaits the adder's deletions could read neither the entry nor those records.
         if senders.is_empty()
+            || self.adder_wait.is_some()
             || !(self.quarantine).update_gap_state(self.history.count_missing_records())
         {
             return Ok(());
