@@ -1,13 +1,15 @@
 # 33.5 After an abandonment, a device gets `sent` in an ended epoch
 
-Open.
-
 **Found by** a model that staged the fault model's exceptions on real processes.
 
 **Symptom.** The relay loses its data. A restricted device that has missed a roster change abandons a silent member. It is then `synced` and gets `sent`, even if it has been removed, and no member gets the blob.
 
 **Cause.** A recovery trusts its epoch once every member has answered or is abandoned. 0c7548e2 exempted that state in the oracle.
 
-**Attempt.** None was built. No blob should become `sent` while a recovery rests on an abandonment.
+**Fix.** An abandonment proves no epoch. The device is `synced`, after its `LostHistory`, and uploads its blobs. None becomes `sent` until a member with complete heads has answered, every member has, or the device has won a slot. The same holds for a new device that abandons every member with heads, since it could not notice a loss.
+An abandonment could instead claim a slot, as a forced removal does. But that forks the log for good where the dormant member would have repaired it.
 
-**Test.** `test_sent_blob_of_a_device_that_has_abandoned_a_member_arrives`, an expected failure.
+**Cost.** If the abandoned member never returns and no member may remove it, that device gets no `sent` again, and so signs no deletion that follows a blob. Its `wait_cause` says so.
+
+**Test.** `test_sent_blob_of_a_device_that_has_abandoned_a_member_arrives`, two tests in the simulator's `abandonment.rs`, and the oracle's rule "sent in an ended epoch".
+The simulated user still discards a device whose later entries no running member knows, since that can never converge, but only one that withholds `sent`.

@@ -65,6 +65,10 @@ pub(crate) struct StoredCompleteness {
     /// The last [`Storage::get_instance_id`](crate::Storage::get_instance_id).
     #[cbor(n(7), with = "positional")]
     pub instance_id: Option<u128>,
+    /// Only an abandonment has ended the wait for the proof of the epoch.
+    #[n(8)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    pub is_epoch_assumed: Option<bool>,
 }
 
 impl Completeness {

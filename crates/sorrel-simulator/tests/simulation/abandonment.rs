@@ -1,7 +1,7 @@
 //! A restricted device that accepts the loss of what silent members hold.
 
 use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
-use sorrel_sync::{DeviceError, InboxContent, SyncState};
+use sorrel_sync::{BlobState, DeviceError, InboxContent, SyncState, WaitCause};
 
 use crate::{
     add_restricted_device, assert_waiting, evict_copies, send_until_sent, wake_and_converge,
@@ -150,8 +150,63 @@ fn two_devices_that_have_abandoned_every_member_with_heads_exchange_blobs() {
         abandon_silent_members(&mut simulation, second);
 
         simulation.assert_silence();
-        let blobs = send_until_sent(&mut simulation, first, 1);
+        let blob = simulation.send_blob(first, b"note");
         simulation.run_for(MINUTE);
-        assert_eq!(simulation.list_inbox(second), blobs, "has_wipe={has_wipe}");
+        assert_eq!(simulation.list_inbox(second), [blob], "has_wipe={has_wipe}");
+        // After the wipe, the author may have ended this epoch.
+        let is_sent = simulation.get_blob_state(blob) == BlobState::Sent;
+        assert_eq!(is_sent, !has_wipe);
     }
+}
+
+#[test]
+fn blob_becomes_sent_only_once_the_member_that_a_recovery_has_abandoned_returns() {
+    for has_later_epoch in [false, true] {
+        let mut simulation = Simulation::from_seed(3);
+        let [phone] = simulation.create_group();
+        let tablet = add_restricted_device(&mut simulation, phone);
+        simulation.set_presence(tablet, Presence::Asleep);
+        let recipient = match has_later_epoch {
+            true => simulation.add_dormant_device(phone),
+            false => phone,
+        };
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.wipe_relay();
+        simulation.set_presence(tablet, Presence::Online);
+        simulation.run_for(MINUTE);
+        abandon_silent_members(&mut simulation, tablet);
+
+        let blob = simulation.send_blob(tablet, b"note");
+        simulation.restart(tablet);
+        simulation.run_sessions(DAY, 2);
+
+        assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+        let wait_cause = simulation.get_status(tablet).wait_cause;
+        assert_eq!(wait_cause, Some(WaitCause::RelayDataLoss));
+        wake_and_converge(&mut simulation);
+        assert_eq!(simulation.list_inbox(recipient), [blob]);
+    }
+}
+
+#[test]
+fn members_that_have_abandoned_each_other_get_sent_once_all_have_answered() {
+    let mut simulation = Simulation::from_seed(4);
+    let [phone] = simulation.create_group();
+    let devices = [(); 2].map(|()| add_restricted_device(&mut simulation, phone));
+    let change_id = simulation.request_departure(phone, false).unwrap();
+    simulation.wait_for_change(phone, change_id).unwrap();
+    simulation.run_until_converged();
+    simulation.set_presences(&devices, Presence::Asleep);
+    for device in devices {
+        simulation.wipe_relay();
+        simulation.set_presence(device, Presence::Online);
+        simulation.run_for(MINUTE);
+        abandon_silent_members(&mut simulation, device);
+        simulation.set_presence(device, Presence::Asleep);
+    }
+
+    let blob = simulation.send_blob(devices[0], b"note");
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Delivered);
 }

@@ -121,6 +121,7 @@ impl Completeness {
         history: &mut History,
         database: &mut Database,
     ) -> StorageResult<HeadsChange> {
+        self.confirm_epoch();
         let change = match self.stored.heads {
             Heads::Known => return Ok(HeadsChange::None),
             Heads::Partial => {

@@ -93,7 +93,25 @@ impl Completeness {
         (stored.recovery, stored.evidence) = (RecoveryState::Recovering, Evidence::None);
     }
 
+    /// Returns whether an abandoned member may have ended this epoch. The device may be `synced`, because it has
+    /// reported a loss, but reports no blob as `sent`.
+    pub fn is_epoch_assumed(&self) -> bool {
+        self.stored.is_epoch_assumed.is_some()
+    }
+
+    pub fn assume_epoch(&mut self) {
+        self.stored.is_epoch_assumed = Some(true);
+    }
+
+    /// Every member has answered, or one with complete heads has, or this device has won a slot.
+    pub fn confirm_epoch(&mut self) {
+        if self.is_epoch_assumed() {
+            self.stored.is_epoch_assumed = None;
+        }
+    }
+
     pub fn handle_won_slot(&mut self) {
+        self.confirm_epoch();
         if !self.is_last_epoch() {
             self.stored.evidence = Evidence::LastEpoch;
         }
@@ -129,11 +147,11 @@ impl Completeness {
         }
         self.stored.recovery = RecoveryState::PastLoss;
         self.set_epoch_trust(EpochTrust::Trusted);
-        if answers.has_abandoned_peer
-            && !has_complete_answer
-            && matches!(self.stored.heads, Heads::Known)
-        {
-            self.stored.heads = Heads::Partial;
+        if answers.has_abandoned_peer && !has_complete_answer {
+            self.assume_epoch();
+            if matches!(self.stored.heads, Heads::Known) {
+                self.stored.heads = Heads::Partial;
+            }
         }
         Ok(true)
     }

@@ -57,6 +57,15 @@ impl Completeness {
         }
     }
 
+    /// Returns why no blob becomes `sent`, although an abandonment has ended the wait for the heads.
+    pub fn find_send_wait_cause(&self) -> Option<WaitCause> {
+        self.is_epoch_assumed()
+            .then_some(match self.has_noticed_loss() {
+                true => WaitCause::RelayDataLoss,
+                false => WaitCause::History,
+            })
+    }
+
     pub fn judge_inbox(&self, facts: InboxFacts) -> Verdict {
         if self
             .find_wait_cause(facts.has_discarded_fragments)

@@ -40,7 +40,8 @@ pub struct Status {
     pub deferred_count: u64,
     /// The members that may have missing blobs, or that could say which exist, and have not answered.
     pub silent_members: Vec<DeviceId>,
-    /// Why the device does not know which blobs exist, if it does not.
+    /// Why the device does not know which blobs exist, if it does not. It outlasts an abandonment while no blob
+    /// can become `sent`.
     pub wait_cause: Option<WaitCause>,
     /// Stored blobs of any sender that no other member has received, or that a member lacks and no
     /// other is known to keep for it. Wiping this device could lose them. Each blob whose deletion waits
@@ -211,7 +212,8 @@ impl<S: Storage> Device<S> {
                     .max(components.reassembly.count_unassembled()),
                 deferred_count: history.count_deferred(),
                 silent_members,
-                wait_cause: components.find_wait_cause(),
+                wait_cause: (components.find_wait_cause())
+                    .or(components.completeness.find_send_wait_cause()),
                 exclusive_count: holders.count_exclusive(history)
                     + components.deletions.count_due(),
                 inbox_count: history.get_inbox().count_stored(),

@@ -97,6 +97,11 @@ pub async fn explain_timeout(client: &Client, timeout: Duration) -> String {
         fault
     } else if progress.is_idle && progress.phase == (SyncPhase::Waiting { missing_count: 0 }) {
         explain_missing_blobs(client, 0, &progress.silent_members).await
+    } else if progress.is_idle
+        && matches!(progress.phase, SyncPhase::Synced { .. })
+        && (client.get_status().await).is_ok_and(|status| status.wait_cause.is_some())
+    {
+        "no blob counts as sent until the abandoned members have synced or are removed".into()
     } else if progress.is_idle {
         "nothing has arrived".into()
     } else if progress.connection.is_connected() {

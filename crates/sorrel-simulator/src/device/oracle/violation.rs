@@ -147,6 +147,10 @@ pub enum Violation {
     },
     #[error("sent after removal: {device:?} began to upload {blob:?} after its removal returned")]
     SentAfterRemoval { device: DeviceHandle, blob: BlobId },
+    #[error(
+        "sent in an ended epoch: {device:?} has uploaded {blob:?} after the relay lost the seals"
+    )]
+    SentInEndedEpoch { device: DeviceHandle, blob: BlobId },
     #[error("synced after removal: {device:?} began its drain after its removal returned")]
     SyncedAfterRemoval { device: DeviceHandle },
 

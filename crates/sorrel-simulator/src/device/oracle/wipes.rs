@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sorrel_sync::{DeviceId, SyncState};
 
 use super::roster::{Removal, Roster};
-use super::{DeviceHandle, Oracle, Violation};
+use super::{BlobId, DeviceHandle, Oracle, Violation};
 
 /// The epochs that one device knows.
 pub(super) type Branch = BTreeMap<u64, Roster>;
@@ -49,8 +49,32 @@ impl Oracle {
         Ok(())
     }
 
+    /// Requires that `device`, which reports `blob` as `sent`, has not uploaded it into an epoch whose seals the
+    /// relay had lost. A backup of one of its members may deny the later epochs.
+    pub(super) fn check_sending_epoch(
+        &self,
+        device: DeviceHandle,
+        blob: BlobId,
+    ) -> Result<(), Violation> {
+        let upload_time = self.blobs[blob.0].upload.time;
+        let is_ended = self.last_wipe_time.is_some_and(|time| time < upload_time)
+            && self.get_epoch(device) < Some(self.last_wipe_epoch)
+            && !self.log.is_forked
+            && !self.has_unreported_relay_loss
+            && !(self.list_roster(device).into_iter()).any(|id| self.has_copies(id));
+        (!is_ended)
+            .then_some(())
+            .ok_or(Violation::SentInEndedEpoch { device, blob })
+    }
+
+    /// Returns whether `device` has abandoned a member, and says that none of its blobs becomes `sent` meanwhile.
+    pub(super) fn awaits_abandoned_member(&mut self, device: DeviceHandle) -> bool {
+        !self.get_app(device).waived_ids.is_empty()
+            && (self.inspect(device).get_status()).is_ok_and(|status| status.wait_cause.is_some())
+    }
+
     /// Returns a device whose welcome, or whose removal, the relay may have lost, and no running member can
-    /// repeat. So is one that has abandoned the members which had the later entries.
+    /// repeat. So is one that has abandoned the members which had the later entries, if it withholds `sent`.
     /// `states` has the state of every running process.
     pub fn find_stranded_device(
         &mut self,
@@ -74,8 +98,8 @@ impl Oracle {
                 SyncState::Waiting { .. } => (self.log.get_removal(device_id))
                     .is_some_and(|removal| removal.epoch.as_ref() > known_epochs.last()),
                 SyncState::Synced { .. } => {
-                    !self.get_app(*device).waived_ids.is_empty()
-                        && self.log.rosters.keys().next_back() > known_epochs.last()
+                    self.log.rosters.keys().next_back() > known_epochs.last()
+                        && self.awaits_abandoned_member(*device)
                 }
                 _ => false,
             }

@@ -87,6 +87,11 @@ impl Components {
         };
         if is_unavailable {
             let has_abandoned_peer = self.repair.has_abandoned_peer(group);
+            if has_abandoned_peer
+                && !(self.completeness).is_epoch_proven(group.own_id, &self.roster)
+            {
+                self.completeness.assume_epoch();
+            }
             let (history, database) = (&mut self.history, &mut context.database);
             (self.completeness).handle_unavailable_heads(
                 group.epoch,

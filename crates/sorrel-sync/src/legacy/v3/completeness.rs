@@ -78,6 +78,7 @@ fn load_state(database: &mut Database) -> StorageResult<StoredCompleteness> {
         Heads::Known
     };
     Ok(StoredCompleteness {
+        is_epoch_assumed: None,
         heads,
         lost_history: history.lost_history_epoch.map(|epoch| LostHistory {
             epoch,
