@@ -1,5 +1,6 @@
 //! The roster log as far as this device has read it: its epochs, their members and their mailboxes.
 
+mod departure;
 mod entry;
 pub(crate) mod group;
 pub(crate) mod membership;
@@ -11,7 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::slot::SlotValue;
-use sorrel_wire::{ReadProof, WriteSecret};
+use sorrel_wire::{ReadProof, WriteKey, WriteSecret};
 
 pub use self::entry::ChangeId;
 pub(crate) use self::entry::{
@@ -335,12 +336,10 @@ impl Roster {
     }
 
     pub fn derive_address(&self, epoch: &Epoch, device_id: DeviceId) -> Address {
-        let (blinding, write_secret) = epoch.derive_mailbox_secrets(device_id);
         let public_identity = self
             .get_public_identity(device_id)
             .expect("the owner is listed");
-        let write_key =
-            write_secret.derive_write_key(&public_identity.derive_reader_key(&blinding));
+        let write_key = epoch.derive_write_key(device_id, public_identity);
         Address::new(write_key, Some(epoch.number))
     }
 
@@ -425,6 +424,11 @@ impl Epoch {
     pub fn prove_ownership(&self, identity: &Identity) -> ReadProof {
         let (blinding, write_secret) = self.derive_mailbox_secrets(identity.device_id);
         identity.prove_ownership(&blinding, write_secret)
+    }
+
+    fn derive_write_key(&self, owner_id: DeviceId, public_identity: &PublicIdentity) -> WriteKey {
+        let (blinding, write_secret) = self.derive_mailbox_secrets(owner_id);
+        write_secret.derive_write_key(&public_identity.derive_reader_key(&blinding))
     }
 
     fn derive_mailbox_secrets(&self, device_id: DeviceId) -> (Secret, WriteSecret) {

@@ -95,6 +95,32 @@ fn sync_of_the_departed_device_does_not_stop_members_that_have_removed_it_by_for
 }
 
 #[test]
+fn sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken() {
+    for addition_count in [1, 3] {
+        let (mut simulation, [phone, laptop, tablet]) = create_group_with_unseen_departure();
+        simulation.wipe_relay();
+        simulation.set_presences(&[phone, laptop], Presence::Online);
+        for _ in 0..addition_count {
+            simulation.add_dormant_device(phone);
+        }
+        assert!(simulation.list_roster(phone).contains(&tablet));
+
+        simulation.set_presence(tablet, Presence::Online);
+        simulation.start_sync(tablet);
+        simulation.run_until(|simulation| simulation.count_running_syncs(tablet) == 0);
+        simulation.set_presence(tablet, Presence::Asleep);
+        simulation.run_for(MINUTE);
+
+        assert!(!simulation.list_roster(phone).contains(&tablet));
+        wake_and_converge(&mut simulation);
+        let epoch = simulation.get_epoch(phone);
+        run_session(&mut simulation, tablet, MINUTE);
+        assert_eq!(simulation.get_epoch(phone), epoch);
+        assert_eq!(simulation.get_sync_state(tablet), SyncState::Removed);
+    }
+}
+
+#[test]
 fn sync_of_the_departed_device_ends_without_a_connection() {
     let (mut simulation, [.., tablet]) = create_group_with_unseen_departure();
     simulation.set_presence(tablet, Presence::Offline);

@@ -15,6 +15,7 @@ use crate::base::database::{Cached, Database, Direction, Singleton};
 use crate::base::identities::Identities;
 use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
+use crate::roster::departure::RepeatedLeave;
 use crate::roster::membership::get_slot_value;
 use crate::roster::{Epoch, Roster, Transition, derive_fork_signal};
 use crate::transport::context::Context;
@@ -34,13 +35,14 @@ pub(crate) struct Replay {
     /// The epochs whose welcome is checked too.
     welcome_epochs: BTreeSet<u64>,
     step: Option<(Step, Requests)>,
+    repeated_leave: Option<RepeatedLeave>,
 }
 
 enum Step {
     /// A probe for the seal with which this epoch began.
     Check(u64),
-    /// A read of the entry with which this device has left.
-    CheckDeparture,
+    /// A read of the entry with which this device has left, and its value.
+    CheckDeparture(u64, SlotValue),
     /// The claims of an entry, and of the invalid ones before it.
     Claim(u64, Box<Transition>, SlotValue),
     /// Its seals and its welcome.
@@ -109,18 +111,23 @@ impl Replay {
         self.cancel_steps();
         *self.recovery_epoch = None;
         let transition = roster.load_transition(epoch, database)?;
-        self.step = transition.map(|transition| (Step::CheckDeparture, transition.build_read().0));
+        self.step = transition.map(|transition| {
+            let (requests, expected) = transition.build_read();
+            (Step::CheckDeparture(epoch, expected), requests)
+        });
         Ok(())
     }
 
     /// Ends a replay that is not stored.
     pub fn cancel_steps(&mut self) {
         (self.step, self.next_epoch, self.should_check_fork) = (None, None, false);
+        self.repeated_leave = None;
     }
 
     /// Returns whether a step is open, and the relay has failed none of its requests.
     pub fn is_advancing(&self) -> bool {
         (self.step.as_ref()).is_some_and(|(_, requests)| !requests.has_failed())
+            || (self.repeated_leave.as_ref()).is_some_and(|leave| !leave.has_failed())
     }
 
     pub fn is_busy(&self) -> bool {
@@ -142,6 +149,11 @@ impl Replay {
                 let (step, _) = self.step.take().expect("a step is open");
                 self.finish_step(step, responses, roster, identities, context)?;
                 continue;
+            }
+            if self.repeated_leave.is_some() {
+                (self.repeated_leave)
+                    .take_if(|leave| leave.drive(identities.get_current(), context));
+                return Ok(());
             }
             if *self.recovery_epoch == Some(0) {
                 *self.recovery_epoch = Some(roster.find_first_transition(&mut context.database)?);
@@ -221,8 +233,12 @@ impl Replay {
                 self.has_loss = true;
                 self.next_epoch = self.next_epoch.min(Some(number));
             }
-            Step::CheckDeparture if are_present => {}
-            Step::CheckDeparture => {
+            Step::CheckDeparture(number, expected) if are_present => {
+                if responses != [WriteResponse::Slot(Some(expected))] {
+                    self.repeat_leave(number, roster, identities, &mut context.database)?;
+                }
+            }
+            Step::CheckDeparture(..) => {
                 self.has_loss = true;
                 self.next_epoch = Some(roster.find_first_transition(&mut context.database)?);
             }
@@ -231,7 +247,9 @@ impl Replay {
                 if has_other_entry(number, &values, &expected, roster, identities, context)? {
                     match roster.has_removed(identities) {
                         // Perhaps no member has followed this device's log.
-                        true => self.cancel_steps(),
+                        true => {
+                            self.repeat_leave(number, roster, identities, &mut context.database)?
+                        }
                         false => {
                             self.start_fork_step(Step::SignalFork, WriteOperation::Seal, roster)
                         }
@@ -256,6 +274,20 @@ impl Replay {
                 (self.next_epoch, *self.recovery_epoch) = (None, None);
             }
         }
+        Ok(())
+    }
+
+    /// Lets a device that has left follow the other entry in the slot of the entry `number`, and leave again.
+    fn repeat_leave(
+        &mut self,
+        number: u64,
+        roster: &Roster,
+        identities: &Identities,
+        database: &mut Database,
+    ) -> StorageResult {
+        self.cancel_steps();
+        self.repeated_leave =
+            RepeatedLeave::new(number, roster, identities.get_current(), database)?;
         Ok(())
     }
 
