@@ -2,7 +2,7 @@
 
 use sorrel_simulator::device::{DAY, DeviceHandle, MINUTE, Presence, Simulation};
 
-use crate::send_until_sent;
+use crate::{send_until_sent, wake_and_converge};
 
 /// Hands over, and removes the wiped phone without force.
 #[track_caller]
@@ -70,4 +70,37 @@ fn new_device_defers_no_blob_that_a_member_has_lost_since_its_join() {
 
     crate::assert_waiting(&mut simulation, tablet, 2);
     assert_eq!(simulation.list_lost_blobs(laptop).len(), 2);
+}
+
+/// The copy's blob waits for a record in the middle of its original's stream, which the adder has pruned.
+#[test]
+fn new_device_defers_a_forked_stream_that_its_adder_has_pruned_after_a_loss() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, laptop] = simulation.create_group();
+    send_until_sent(&mut simulation, original, 1);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(
+        [original, laptop].map(|device| simulation.prune(device)),
+        [1, 1]
+    );
+    let phone = simulation.add_device(laptop);
+    send_until_sent(&mut simulation, original, 2);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(original);
+    send_until_sent(&mut simulation, original, 2);
+    simulation.run_until_converged();
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(phone), 4);
+    let blobs = send_until_sent(&mut simulation, copy, 1);
+    simulation.run_until_converged();
+    simulation.set_presences(&[original, laptop, copy], Presence::Asleep);
+
+    let new_phone = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(new_phone), blobs);
+    simulation.assert_progress(&[phone, new_phone]);
+    wake_and_converge(&mut simulation);
 }

@@ -103,13 +103,6 @@ fn the_same_seed_gives_the_same_trace() {
     assert_ne!(digests[0], digests[1]);
 }
 
-/// Known issue 40.7. A change of the protocol can change this schedule, and then needs another seed.
-#[test]
-#[should_panic(expected = "stalled handover")]
-fn handover_ends_beside_a_dormant_member_after_losses() {
-    run_seeds(52_000_204..52_000_205, Profile::Notes);
-}
-
 fn run_seeds(seeds: Range<u64>, profile: Profile) -> Vec<RunSummary> {
     map_in_parallel(seeds, 4.try_into().unwrap(), |seed| {
         run_schedule(ScheduleOptions {
