@@ -21,6 +21,10 @@ const CONGESTED_LATENCY_FACTOR: f64 = 1.3;
 /// would only slow the heavy senders.
 const MIN_USUAL_LATENCY_S: f64 = 0.012;
 
+/// The least limit grows with the usual latency, from [`MIN_USUAL_LATENCY_S`] up to this multiple, so that
+/// it allows the same rate. In a large cluster the latency varies for other causes, which keeps the limit there.
+const MAX_MIN_LIMIT_FACTOR: f64 = 4.0;
+
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.1;
 
@@ -120,8 +124,9 @@ impl BulkWindow {
             DECREASE_FACTOR
         };
         if interval.was_full {
-            self.limit_bytes =
-                ((self.limit_bytes as f64 * factor) as usize).max(self.min_limit_bytes);
+            let min_factor = (*usual_s / MIN_USUAL_LATENCY_S).clamp(1.0, MAX_MIN_LIMIT_FACTOR);
+            let min_bytes = self.min_limit_bytes as f64 * min_factor;
+            self.limit_bytes = (self.limit_bytes as f64 * factor).max(min_bytes) as usize;
         }
     }
 
@@ -151,6 +156,22 @@ impl Interval {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn least_limit_follows_the_usual_latency_and_not_the_congested_one() {
+        for (usual_ms, expected_bytes) in [(5, 1_000), (30, 2_500), (90, 4_000)] {
+            let mut now = Instant::now();
+            let mut window = BulkWindow::new(1_000, now);
+            for interval_index in 0..100 {
+                let latency_ms = if interval_index == 0 { usual_ms } else { 200 };
+                window.record_response(Duration::from_millis(latency_ms));
+                now += INTERVAL;
+                window.update_limit(now);
+                window.add_write(10_000, true);
+            }
+            assert_eq!(window.limit_bytes, expected_bytes, "usual_ms={usual_ms}");
+        }
+    }
 
     #[test]
     fn protection_ends_sooner_after_denser_light_writes() {

@@ -165,7 +165,8 @@ pub struct Limits {
     /// it, writes wait while the nodes are overloaded.
     pub worker_window_bytes: ByteSize,
     /// Writes of heavy senders that one worker thread may always have open at the nodes. Above it, they
-    /// wait while they would delay the writes of others.
+    /// wait while they would delay the writes of others. It grows up to fourfold where writes usually
+    /// take over 12 ms.
     pub worker_bulk_bytes: ByteSize,
     /// Unsent output of one worker thread. Above it, the connections with the most are closed.
     pub worker_output_bytes: ByteSize,
