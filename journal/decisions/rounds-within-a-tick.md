@@ -58,3 +58,23 @@ The standard workloads for 15 s without LTO, alternating on a quiet machine. CPU
 | | **With 4 ms** | 14.3, 15.4, 14.5 | 25, 31, 27 | 0.281, 0.286, 0.285 |
 | 30 nodes, 5,000/s | Before | 20.2, 17.5, 19.2 | 42, 28, 32 | 0.939, 0.861, 0.864 |
 | | After | 16.2, 17.8, 17.3 | 29, 31, 31 | 0.857, 0.853, 0.894 |
+
+## Longer sparse ticks
+
+Thirty nodes at 5,000 sends/s make more than one commit per send, and each costs about 400 µs. `dilated-fleet --gateways 4 --rate 5000 --devices 16000 --dilation 5 --seconds 4 --fsync-us 400`,
+one run each at a load of 110 to 190, which spoiled the confirm times:
+
+| Longest sparse tick | CPU, µs | Fsyncs; packets; wake-ups per send | Mean dispatch to response, ms |
+|---|---|---|---|
+| 5 ms | 1,665 | 2.2; 11.4; 5.9 | 10.7 |
+| 8 ms | 1,449 | 1.6; 10.8; 4.3 | 11.9 |
+| 12 ms | 1,340 | 1.2; 9.9; 3.4 | 12.4 |
+
+It is now 10 ms on a node with ten or more peers. **This spends the latency that the polls gained on CPU.** A small cluster keeps 5 ms, since three nodes would pay the same latency for a tenth of the saving.
+
+## The gateway's windows
+
+At the peak 0.5% of the writes are paced, which is the share of the large blobs, and 0.1 to 0.7% wait for the write window, all on the few gateways whose machine is starved. So neither window sets the p99 of small blobs on a healthy machine.
+
+Busy groups of 50 are heavy senders, though, and fell 15 s behind at 80,000 sends/s. The bulk window falls whenever the latency is 1.3 times the usual one, whatever the cause, and its least limit of 256 KiB was chosen for 12 ms.
+At 54 ms that is 5 MB/s per worker, about what those groups send. This is computed, not traced. The least limit now grows with the usual latency, up to fourfold. Letting the usual latency rise while the window is full was rejected on paper: it would also accept the queue that the bulk writes cause.

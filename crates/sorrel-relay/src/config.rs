@@ -77,7 +77,7 @@ pub struct NodeConfig {
     /// Links move to a further thread while the node's thread uses this share of a CPU. Default: 70.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link_thread_percent: Option<u8>,
-    /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to five
+    /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to ten
     /// times as long. It trades latency on each hop for CPU.
     #[serde(default = "get_default_batch_interval_us")]
     pub batch_interval_us: u16,
