@@ -1,7 +1,5 @@
 //! A table by index that grows in segments, so that no insertion moves the earlier entries.
 
-use sorrel_net::prefetch::prefetch_lines;
-
 const SEGMENT_LENGTH: usize = 64;
 
 pub(crate) struct SlotTable<T> {
@@ -30,17 +28,6 @@ impl<T> SlotTable<T> {
 
     pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         self.segments.get_mut(index / SEGMENT_LENGTH)?[index % SEGMENT_LENGTH].as_mut()
-    }
-
-    pub fn get(&self, index: usize) -> Option<&T> {
-        self.segments.get(index / SEGMENT_LENGTH)?[index % SEGMENT_LENGTH].as_ref()
-    }
-
-    /// Starts loading the entry into the CPU's cache, without waiting for any of it.
-    pub fn prefetch_slot(&self, index: usize) {
-        if let Some(segment) = self.segments.get(index / SEGMENT_LENGTH) {
-            prefetch_lines(&segment[index % SEGMENT_LENGTH]);
-        }
     }
 
     pub fn contains(&self, index: usize) -> bool {

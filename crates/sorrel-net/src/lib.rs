@@ -25,8 +25,6 @@ pub mod listener;
 pub mod metrics;
 #[cfg(feature = "command-line")]
 pub mod path;
-#[cfg(feature = "server")]
-pub mod prefetch;
 #[cfg(feature = "command-line")]
 pub mod process;
 #[cfg(feature = "server")]

@@ -18,9 +18,6 @@ pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A closing device that sends more between two polls is not waited for.
 const MAX_DISCARDED_READS: usize = 64;
 
-/// The state of this many connections is loaded at once. It takes about 2 KiB each.
-const PREFETCH_COUNT: usize = 16;
-
 /// Least time between two moves of a connection. One that saturates any worker would never rest.
 const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -94,49 +91,13 @@ impl Worker {
         }
     }
 
-    /// Serves the connection with each index.
-    pub(super) fn serve_events(
+    /// Reads and writes as far as the router and the socket allow.
+    pub(super) fn serve_connection(
         &mut self,
-        mut events: impl Iterator<Item = (usize, Readiness)> + Clone,
+        id: ConnectionId,
+        event: Option<Readiness>,
         now: Instant,
     ) {
-        for served_count in 0.. {
-            if served_count % PREFETCH_COUNT == 0 {
-                self.prefetch_connections(events.clone().map(|(index, _)| ConnectionId(index)));
-            }
-            let Some((index, event)) = events.next() else {
-                return;
-            };
-            self.serve_connection(ConnectionId(index), Some(event), now);
-        }
-    }
-
-    /// Serves the connections that are ready now.
-    pub(super) fn serve_ready_connections(&mut self, now: Instant) {
-        for served_count in 0..self.router.count_ready_connections() {
-            if served_count % PREFETCH_COUNT == 0 {
-                self.prefetch_connections(self.router.list_ready_connections());
-            }
-            if let Some(id) = self.router.pop_ready_connection() {
-                self.serve_connection(id, None, now);
-            }
-        }
-    }
-
-    /// The address of a TLS session is in its socket, so that takes a second pass.
-    fn prefetch_connections(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
-        let ids = ids.take(PREFETCH_COUNT);
-        for id in ids.clone() {
-            self.connections.prefetch_slot(id.0);
-            self.router.prefetch_connection(id);
-        }
-        for connection in ids.filter_map(|id| self.connections.get(id.0)) {
-            connection.socket.get_tls().prefetch_session();
-        }
-    }
-
-    /// Reads and writes as far as the router and the socket allow.
-    fn serve_connection(&mut self, id: ConnectionId, event: Option<Readiness>, now: Instant) {
         if let Err(departure) = self.transfer_messages(id, event, now) {
             self.remove_connection(id, departure, now);
         }

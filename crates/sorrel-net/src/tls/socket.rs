@@ -7,7 +7,6 @@ use bytes::BytesMut;
 
 use super::session::{Connection, Session, TlsBuffers};
 use crate::event_loop::Readiness;
-use crate::prefetch::prefetch_lines;
 
 /// No method blocks. After an error, drop it.
 pub struct TlsSocket {
@@ -37,11 +36,6 @@ impl TlsSocket {
     pub fn from_plain(stream: TcpStream, unread: &[u8]) -> Self {
         let session = Session::new(Connection::Plain).expect("it has no handshake");
         Self::new(stream, Box::new(session), unread)
-    }
-
-    /// Starts loading the TLS state into the CPU's cache.
-    pub fn prefetch_session(&self) {
-        prefetch_lines::<Session>(&self.session);
     }
 
     /// Records an edge, and writes the unsent bytes if there is room for them.
