@@ -255,7 +255,7 @@ impl Reader {
         for (index, cell_ids) in std::mem::take(&mut self.unacked) {
             let subscription = &mut self.subscriptions[index];
             let token = ReaderToken(rand::random());
-            let replaced = Vec::from_iter(subscription.last_token.replace(token));
+            let replaced = subscription.last_token.replace(token).into_iter().collect();
             let request_nonce = subscription.request_nonce;
             let ack = Ack {
                 credit_cells: cell_ids.len() as u32,
