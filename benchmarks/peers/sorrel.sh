@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: sorrel.sh SENDS_PER_SECOND...
-# Runs 3 relay nodes on SERVER_CPUS and a gateway on GATEWAY_CPUS. VARIANT=cold opens a channel per request.
+# Runs 3 relay nodes on SERVER_CPUS and a gateway on GATEWAY_CPUS. VARIANT=cold opens a channel per request,
+# and VARIANT=unthreaded keeps the links on each node's thread.
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 : "${SHARDS:=64}" "${WRITERS_PER_SHARD:=1}" "${BATCH_INTERVAL_MS:=20}" "${VARIANT:=warm}"
@@ -19,6 +20,9 @@ start_process() {
     if [[ $2 == nodes ]]; then
         sed -i -e "1i batch_interval_us = $NODE_BATCH_INTERVAL_US" \
             -e '/^batch_interval_us /d' "${command[3]}"
+        if [[ $VARIANT == unthreaded ]]; then
+            sed -i -e '1i worker_threads = 1' -e '/^worker_threads /d' "${command[3]}"
+        fi
     fi
     SERVER_CPUS=$1 start_server "$2$3" "${command[@]}"
 }
