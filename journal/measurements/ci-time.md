@@ -45,5 +45,5 @@ optimization of Clippy's dependencies; neither was timed by itself. Five test ex
 
 So the cause is the disk's latency. The first guesses, a lack of CPU and a fault of the planner, were wrong.
 
-**Decision.** The executable `cluster` gets a private tmpfs, as each regression test has. Nodes on a real disk remain in `devices`, the server tests, the promise check and the documents' sessions.
+**Decision.** The executables `cluster` and `devices` get a private tmpfs, as each regression test has. In that run, 13 tests of the second took over 60 s. Nodes and devices on a real disk remain in the crates' own tests, the bindings' tests, the promise check and the documents' sessions.
 `test-workspace` and `test-regressions` take turns, and the builds that run beside tests have a niceness of 10. No limit or workload has changed.
