@@ -48,6 +48,7 @@ The likely cause: real inputs wait for memory, most records are short, and after
 In the [run on 30 machines](../measurements/where-the-time-goes.md), one worker of each gateway had all connections and took 16 to 18% of a CPU. The three others took 0.5 to 0.7% each,
 which is a tenth of the gateway, and made over 200 of its 720 rounds a second. A worker ticked every 10 ms unless all its nodes were *ready*, and among 30 nodes one is nearly always avoided as slow.
 An idle worker samples a node every 10 s, so that lasted. Avoidance only affects requests, so it no longer keeps the worker awake. A node without a link or with an unanswered ping still does.
+Side by side on 30 local nodes at 300 sends/s, an idle worker went from 40 to 99 wake-ups a second to 2, and from 0.4% of a CPU to 0.02%. The gateways went from 408 to 350 µs per send.
 
 The search for a node by its ID took 1.4% of the same gateways, because each round looks up every link twice and each step touched another node's cache line. It now searches the IDs alone.
 
@@ -62,3 +63,28 @@ Now both rules use a load that is smoothed over about 0.8 s, and the link thread
 **My wrong guess** was that such a thread is only a cost. In that second run it halved the node's rounds, and the median confirm at 40,000 sends/s was 36 ms with it and 42 without. So the threshold
 of the smoothed load is 70%, not 80%. A lower one would buy those 6 ms with a sixth more CPU on the fleet, and would also start threads on three half-idle nodes. From 55%, a saturated node gets its thread
 after 0.4 s instead of 0.3, and from idle after 1 s. The new rule was tested on sequences of samples; its own gain in CPU was not measured.
+
+## What remains in the gateway
+
+**The goal of 0.67 is missed for the gateway on three nodes, where nothing above applies.** A profile at 3,000 sends/s, with about 110 µs per send:
+
+| Share | Cause | Why it stays |
+|---|---|---|
+| 33% | Socket sends, with the receiver's TCP stack on loopback | About four per send, each to another device. |
+| 12% | Other system calls | One read per message, and a poll and a sleep per round. |
+| 8% | Page faults | Probably the queues of that overloaded run. They were 0.1% on 30 nodes without an overload. |
+| 11% | AES-GCM, and the masks of shared writes | See above. |
+| 8% | Copies, 3.5 points of them in and around rustls | rustls 0.23 copies each record twice in each direction, and 0.24 is not released. |
+| 28% | Everything else. No function exceeds 1.3%. | Mostly the first touch of a connection, a subscription or a new buffer. |
+
+On the fleet, a fifth of a gateway is the one kernel function that wakes another thread. `benchmarks/count-work` shows that the fixes since 0.4.0 added little: 51,800 instructions, 12.6 allocations,
+113 KB of copies and 6.05 system calls per send then, and 53,400, 12.2, 110 and 6.4 now. Those instructions take an estimated 10 µs, so the prototype's 16,000 would save under a tenth.
+
+| Tried | Result |
+|---|---|
+| Prefetching the slots and the TLS state of 16 connections at a time ("Prefetch the state of a round's connections") | The affected functions lost about 2% of the gateway. In three side-by-side runs the total was 32% higher, 12% lower and 4% higher, which is this machine's noise. Reverted. |
+| jemalloc with huge pages, preloaded | Nodes 533, 537 and 525 µs, against 548, 548 and 582 for the same code on mimalloc, and 491, 521 and 508 for its twin, whose nodes do the same work. No gain shows. |
+| No purging in mimalloc | Nodes 603 µs against 610, in one run |
+
+**Pure ACKs** are 29% of the packets between 30 local nodes, 41% of those from gateways to nodes, and 64% of those from devices. Linux sends one for every second segment that has no answer, and after 40 ms.
+No socket option prevents that. An application's ack could replace some, but costs its receiver more than the packet that it saves. Nothing was changed.
