@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
-use super::body_pool::BodyPool;
 use super::cold::ColdTier;
 use super::context::Context;
 use super::key_hasher::KeyHasher;
 use super::layer::{Layer, LayerHeader};
 use super::marker::Generations;
-use super::memtable::Memtable;
+use super::memtable::{Body, Memtable, prefetch_body};
 use super::policy::MergeSchedule;
 use super::records::RecordTotals;
 use super::run::Run;
@@ -68,7 +67,7 @@ impl Shard {
         cells: impl Iterator<Item = (CellId, &'a [u8])>,
         markers: impl Iterator<Item = (CellId, bool)>,
         generation: u32,
-        spare_bodies: &mut BodyPool,
+        spare_bodies: &mut Vec<Body>,
     ) {
         let (frozen, cold) = (self.frozen.as_ref(), &self.cold);
         let is_after_deletion = self.active.is_after_deletion;
@@ -81,14 +80,17 @@ impl Shard {
         let previous_summary = editor.changes.summary;
         for (cell_id, bytes) in cells {
             // A copy, because a slice of a network buffer would keep the whole buffer allocated.
-            let mut body = spare_bodies.take_body();
+            let mut body = spare_bodies
+                .pop()
+                .unwrap_or_else(|| Box::new([0; CELL_BYTES]));
+            spare_bodies
+                .last()
+                .inspect(|next_body| prefetch_body(next_body));
             body.copy_from_slice(bytes);
             editor.insert_cell(cell_id, body);
         }
         for (cell_id, was_live) in markers {
-            spare_bodies
-                .bodies
-                .extend(editor.insert_marker(cell_id, generation, was_live));
+            spare_bodies.extend(editor.insert_marker(cell_id, generation, was_live));
             self.generations.tombstone_counts[0] += u64::from(generation != Generations::EXPIRED);
         }
         self.totals.replace_summary(

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use sorrel_wire::{CellId, MailboxId};
 
-use super::body_pool::BodyPool;
 use super::context::Context;
 use super::key_hasher::KeyHasher;
 use super::log::record::{Control, Record};
 use super::marker::Generations;
-use super::memtable::Memtable;
+use super::memtable::{Body, Memtable};
 use super::record_cache::RecordCache;
 use super::records::RecordChange;
 use super::shard::Shard;
@@ -25,7 +24,8 @@ pub(super) struct State {
     pub unsealed_cache: UnsealedCache,
     /// Memory of the active memtables.
     pub active_bytes: usize,
-    pub spare_bodies: BodyPool,
+    /// Body buffers for reuse. The last was freed most recently, so it may still be in a cache.
+    pub spare_bodies: Vec<Body>,
     /// Freeing them takes milliseconds, so the checkpoint that follows a deletion does it.
     pub deleted_memtables: Vec<Memtable>,
 }
@@ -45,7 +45,7 @@ impl State {
             record_cache: RecordCache::new(&context.hasher, options),
             unsealed_cache: UnsealedCache::new(options),
             active_bytes: 0,
-            spare_bodies: BodyPool::default(),
+            spare_bodies: Vec::new(),
             deleted_memtables: Vec::new(),
         }
     }
@@ -182,7 +182,7 @@ impl State {
     fn edit_shard(
         &mut self,
         id: ShardId,
-        apply_edit: impl FnOnce(&mut Shard, &KeyHasher, &mut BodyPool),
+        apply_edit: impl FnOnce(&mut Shard, &KeyHasher, &mut Vec<Body>),
     ) {
         let shard = &mut self.shards[usize::from(id.0)];
         self.active_bytes -= shard.active.get_footprint_bytes();
