@@ -11,8 +11,8 @@ use sorrel_simulator::relay::{
     Violation, run_schedule,
 };
 use sorrel_store::EntryState;
-use sorrel_wire::frame::NodeId;
 use sorrel_wire::CELL_BYTES;
+use sorrel_wire::frame::NodeId;
 
 use crate::start_rule::ROLLBACK_KINDS;
 use crate::{A, B, C, MAILBOX, TestResult, start_cluster};

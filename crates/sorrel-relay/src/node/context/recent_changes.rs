@@ -10,7 +10,8 @@ use std::time::Duration;
 use sorrel_store::{Digest, MailboxRange, ShardId, Summary};
 use sorrel_wire::MailboxId;
 
-/// It covers a round trip between regions, and a tick.
+/// A change is kept for this long, and at most twice as long. It covers a round trip between regions,
+/// and a tick.
 const CHANGE_LIFETIME: Duration = Duration::from_millis(500);
 
 /// Beyond this many changes, a new one replaces the oldest of its shard.
@@ -20,11 +21,19 @@ const MAX_CHANGE_COUNT: usize = 1 << 16;
 const MAX_SHARD_CHANGE_COUNT: usize = 1024;
 
 pub struct RecentChanges {
-    /// Per shard, oldest first. A search reads consecutive memory.
-    shard_changes: Vec<VecDeque<Change>>,
+    shard_changes: Vec<ShardChanges>,
     /// The shards that have any.
     changed_shards: Vec<ShardId>,
     change_count: usize,
+    next_expiry_at: Duration,
+}
+
+#[derive(Default)]
+struct ShardChanges {
+    /// Oldest first. A search reads consecutive memory.
+    changes: VecDeque<Change>,
+    /// How many of them the next expiry drops.
+    expiring_count: usize,
 }
 
 struct Change {
@@ -37,9 +46,10 @@ struct Change {
 impl RecentChanges {
     pub fn new(shard_count: usize) -> Self {
         Self {
-            shard_changes: Vec::from_iter((0..shard_count).map(|_| VecDeque::new())),
+            shard_changes: Vec::from_iter((0..shard_count).map(|_| ShardChanges::default())),
             changed_shards: Vec::new(),
             change_count: 0,
+            next_expiry_at: Duration::ZERO,
         }
     }
 
@@ -54,11 +64,15 @@ impl RecentChanges {
         if difference == Digest(0) {
             return;
         }
-        let changes = &mut self.shard_changes[usize::from(shard.0)];
+        let ShardChanges {
+            changes,
+            expiring_count,
+        } = &mut self.shard_changes[usize::from(shard.0)];
         if changes.is_empty() {
             self.changed_shards.push(shard);
         } else if changes.len() == MAX_SHARD_CHANGE_COUNT || self.change_count >= MAX_CHANGE_COUNT {
             changes.pop_front();
+            *expiring_count = expiring_count.saturating_sub(1);
             self.change_count -= 1;
         }
         self.change_count += 1;
@@ -69,14 +83,21 @@ impl RecentChanges {
         });
     }
 
+    /// Once per [`CHANGE_LIFETIME`], drops the changes that the previous such call has kept. Reading
+    /// their times would miss the cache several times per shard.
     pub fn expire_changes(&mut self, now: Duration) {
+        if now < self.next_expiry_at {
+            return;
+        }
+        self.next_expiry_at = now + CHANGE_LIFETIME;
         self.changed_shards.retain(|shard| {
-            let changes = &mut self.shard_changes[usize::from(shard.0)];
-            let expired_count =
-                changes.partition_point(|change| now >= change.time + CHANGE_LIFETIME);
-            changes.drain(..expired_count);
-            self.change_count -= expired_count;
-            if changes.capacity() > 4 * changes.len() {
+            let ShardChanges {
+                changes,
+                expiring_count,
+            } = &mut self.shard_changes[usize::from(shard.0)];
+            changes.drain(..*expiring_count);
+            self.change_count -= std::mem::replace(expiring_count, changes.len());
+            if changes.capacity() > 8 * changes.len() {
                 changes.shrink_to(2 * changes.len());
             }
             !changes.is_empty()
@@ -108,9 +129,12 @@ impl RecentChanges {
         range: MailboxRange,
         since: Duration,
     ) -> impl Iterator<Item = &Change> {
-        (self.shard_changes[usize::from(shard.0)].iter().rev())
-            .take_while(move |change| change.time >= since)
-            .filter(move |change| range.contains(&change.mailbox_id))
+        (self.shard_changes[usize::from(shard.0)]
+            .changes
+            .iter()
+            .rev())
+        .take_while(move |change| change.time >= since)
+        .filter(move |change| range.contains(&change.mailbox_id))
     }
 }
 
@@ -135,6 +159,9 @@ mod tests {
         changes.record_change(Duration::ZERO, ShardId(0), MAILBOX_ID, Digest(1));
         for index in 0..=MAX_SHARD_CHANGE_COUNT as u64 {
             let time = Duration::from_micros(index);
+            if index == 2 {
+                changes.expire_changes(time);
+            }
             changes.record_change(time, ShardId(1), MAILBOX_ID, Digest(1));
         }
         let oldest_time = Duration::from_micros(1);
@@ -145,7 +172,10 @@ mod tests {
         );
         assert_eq!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT + 1), None);
 
-        changes.expire_changes(CHANGE_LIFETIME + oldest_time);
+        changes.expire_changes(CHANGE_LIFETIME);
+        assert_eq!(find_time(&changes, 0, 1), Some(Duration::ZERO));
+
+        changes.expire_changes(2 * CHANGE_LIFETIME);
         assert_eq!(find_time(&changes, 0, 1), None);
         assert_eq!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT), None);
         assert!(find_time(&changes, 1, MAX_SHARD_CHANGE_COUNT - 1).is_some());
@@ -160,7 +190,9 @@ mod tests {
             let shard = ShardId((index / MAX_SHARD_CHANGE_COUNT) as u16);
             changes.record_change(Duration::ZERO, shard, MAILBOX_ID, Digest(1));
         }
-        let change_count: usize = changes.shard_changes.iter().map(VecDeque::len).sum();
+        let change_count: usize = (changes.shard_changes.iter())
+            .map(|shard| shard.changes.len())
+            .sum();
         assert_eq!(change_count, changes.change_count);
         assert!(change_count <= MAX_CHANGE_COUNT + shard_count);
         assert!((0..shard_count as u16).all(|shard| find_time(&changes, shard, 1).is_some()));
