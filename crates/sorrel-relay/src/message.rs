@@ -5,7 +5,7 @@ mod replica_set;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 use sorrel_store::{
     CellKey, EntryState, LogPosition, MailboxRange, Record, ShardId, ShardPage, Summary,
@@ -38,6 +38,7 @@ pub enum PeerMessage {
         /// The epoch of the mailbox's shard at the coordinator.
         epoch: Epoch,
         /// The request.
+        #[serde(deserialize_with = "deserialize_arc")]
         write: Arc<MailboxWrite>,
     },
     /// Answers a `Write`.
@@ -52,7 +53,7 @@ pub enum PeerMessage {
         partners: ReplicaSet,
     },
     /// Replicates an ack. It has no answer, and no epoch because a tombstone is valid in any.
-    Remove(Arc<Removal>),
+    Remove(#[serde(deserialize_with = "deserialize_arc")] Arc<Removal>),
     /// One step of a pull from another holder of a shard.
     SyncRequest(Box<SyncRequest>),
     /// Answers a `SyncRequest`.
@@ -643,4 +644,11 @@ impl CellRange {
     pub fn ends_before(&self, cell_id: &CellId) -> bool {
         self.through.is_some_and(|through| through < *cell_id)
     }
+}
+
+/// Serde would allocate a `Box` first, and copy that.
+fn deserialize_arc<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Arc<T>, D::Error> {
+    T::deserialize(input).map(Arc::new)
 }
