@@ -48,10 +48,11 @@ impl<V> NodeMap<V> {
     where
         V: Default,
     {
-        if self.get(&node_id).is_none() {
-            self.insert(node_id, V::default());
+        let index = node_id.0 as usize;
+        match self.indexed.get(index) {
+            Some(Some(_)) => &mut self.indexed[index].as_mut().expect("it has matched").1,
+            _ => self.get_or_insert_unindexed(node_id),
         }
-        self.get_mut(&node_id).expect("node_id has a value")
     }
 
     /// Sets the value of `node_id`.
@@ -90,6 +91,18 @@ impl<V> NodeMap<V> {
     /// Returns the values by ascending ID.
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.iter().map(|(_, value)| value)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn get_or_insert_unindexed(&mut self, node_id: NodeId) -> &mut V
+    where
+        V: Default,
+    {
+        if self.get(&node_id).is_none() {
+            self.insert(node_id, V::default());
+        }
+        self.get_mut(&node_id).expect("node_id has a value")
     }
 }
 

@@ -50,11 +50,14 @@ impl Sealer {
     }
 
     fn derive_nonce(&mut self, associated_data: &[u8], plaintext: &[u8]) -> Nonce {
+        // `random` would draw a word for each byte.
+        let mut random_bytes = Nonce::default();
+        self.rng.fill(&mut random_bytes);
         if plaintext.len() <= MAX_HASHED_BYTES {
-            return derive_nonce(self.rng.random(), associated_data, plaintext);
+            return derive_nonce(random_bytes, associated_data, plaintext);
         }
         let digest = self.digest_key.compute_digest(plaintext);
-        derive_nonce(self.rng.random(), associated_data, &digest)
+        derive_nonce(random_bytes, associated_data, &digest)
     }
 }
 

@@ -1,11 +1,12 @@
 //! Loads what a window of inputs will need into the CPU's cache. It changes no state.
 
+use arrayvec::ArrayVec;
 use prefetch_index::prefetch_index;
 use sorrel_store::{Store, Update};
 
 use super::{GatewayRequest, Input, Node};
 use crate::message::{MailboxWrite, Operation, PeerMessage};
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{WINDOW_SIZE, prefetch_value};
 
 impl<S: Store + 'static> Node<S> {
     /// Overlaps the cache misses of `inputs`, a few dozen that [`Self::handle_input`] gets next.
@@ -19,14 +20,17 @@ impl<S: Store + 'static> Node<S> {
                 self.components.coordinator.prefetch_write(*request_id);
             }
         }
-        for (update, _) in inputs.iter().filter_map(|input| self.find_update(input)) {
-            prefetch_value(get_shard_entry(&update));
+        let mut updates = ArrayVec::<_, { 2 * WINDOW_SIZE }>::new();
+        let found_updates = inputs.iter().filter_map(|input| self.find_update(input));
+        updates.extend(found_updates.take(updates.capacity()));
+        for (update, _) in &updates {
+            prefetch_value(get_shard_entry(update));
             subscriptions.prefetch_mailbox(&update.mailbox_id);
         }
-        for (update, changes_record) in inputs.iter().filter_map(|input| self.find_update(input)) {
-            prefetch_index(&get_shard_entry(&update).replicas, 0);
-            self.state.store.prefetch_update(&update);
-            if changes_record {
+        for (update, changes_record) in &updates {
+            prefetch_index(&get_shard_entry(update).replicas, 0);
+            self.state.store.prefetch_update(update);
+            if *changes_record {
                 self.state.store.prefetch_record(&update.mailbox_id);
             }
         }

@@ -88,7 +88,9 @@ impl CorruptCells {
         store: &mut dyn Store,
         update: Update<'_>,
     ) -> Result<(), StoreError> {
-        if !self.is_incomplete(MailboxRange::from_mailbox(update.mailbox_id)) {
+        if self.missing.is_empty()
+            || !self.is_incomplete(MailboxRange::from_mailbox(update.mailbox_id))
+        {
             return Ok(());
         }
         self.forget_cells(store, |key| {
