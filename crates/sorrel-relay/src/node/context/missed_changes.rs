@@ -3,12 +3,15 @@
 //! These lists are only hints. They stay in memory, have no order of arrival, and may lack any change:
 //! the pull that uses them then compares all summaries.
 
+mod backfill;
+
 use std::collections::BTreeMap;
 
 use sorrel_store::{Applied, ShardId, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::{CellId, MailboxId};
 
+use self::backfill::{Backfill, RecentCell};
 use super::Context;
 use crate::map::{ClusterMap, ShardEntry};
 use crate::message::{MissedMailbox, MissedPage, RequestId};
@@ -42,6 +45,7 @@ pub struct MissedChanges {
     discarded_lists: Vec<ChangeList>,
     /// In all lists, including the discarded ones.
     entry_count: usize,
+    backfill: Backfill,
 }
 
 /// The last two pages of a list. The holder asks for a page while it still fetches the previous one's cells.
@@ -121,6 +125,26 @@ impl MissedChanges {
     }
 }
 
+impl MissedChanges {
+    /// Lists a change that is older than all listed ones. The holder may have received it.
+    fn record_earlier_cell(&mut self, node_id: NodeId, cell: &RecentCell) {
+        if self.entry_count >= MAX_ENTRY_COUNT {
+            return;
+        }
+        let list = self.lists.entry((cell.shard, node_id)).or_default();
+        let changes = list.entry(cell.mailbox_id).or_insert_with(|| {
+            self.entry_count += MAILBOX_ENTRY_COUNT;
+            MailboxChanges::default()
+        });
+        self.entry_count -= changes.count_entries();
+        changes
+            .cells
+            .entry(cell.cell_id)
+            .or_insert(cell.is_appended);
+        self.entry_count += changes.count_entries();
+    }
+}
+
 impl MailboxChanges {
     fn count_entries(&self) -> usize {
         match self.cells.len() {
@@ -132,7 +156,22 @@ impl MailboxChanges {
 
 impl Context {
     pub fn update_absent_neighbors(&mut self) {
-        self.missed_changes.absent_ids = self.peers.list_absent_neighbors(self.now);
+        let missed = &mut self.missed_changes;
+        let absent_ids = self.peers.list_absent_neighbors(self.now);
+        (missed.backfill).update_absences(&missed.absent_ids, &absent_ids, self.now);
+        missed.absent_ids = absent_ids;
+    }
+
+    /// Adds one tick's share of the changes that preceded an absence to the lists.
+    pub fn backfill_missed_changes(&mut self) {
+        for (node_id, segment) in self.missed_changes.backfill.handle_tick(self.now) {
+            let shards = self.peers.list_shared_shards(node_id);
+            for cell in segment.iter().rev() {
+                if shards.binary_search(&cell.shard).is_ok() {
+                    self.missed_changes.record_earlier_cell(node_id, cell);
+                }
+            }
+        }
     }
 
     /// Adds an update of `shard` to the list of each holder that may miss it.
@@ -144,6 +183,18 @@ impl Context {
     ) {
         let (own_id, entry) = (self.get_node_id(), self.map.get_shard(shard));
         let missed = &mut self.missed_changes;
+        let mut record_cell = |cell_id, is_appended| {
+            missed.backfill.record_cell(RecentCell {
+                shard,
+                mailbox_id: update.mailbox_id,
+                cell_id,
+                is_appended,
+            });
+        };
+        (applied.select_inserted(update.append)).for_each(|cell| record_cell(cell.id, true));
+        if applied.removed_count > 0 {
+            (update.remove.iter()).for_each(|cell_id| record_cell(*cell_id, false));
+        }
         if (missed.absent_ids.is_empty() && missed.lists.is_empty() && entry.is_stable())
             || (applied.inserted_mask == 0 && applied.removed_count == 0 && update.record.is_none())
         {
