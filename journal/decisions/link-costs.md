@@ -88,3 +88,22 @@ On the fleet, a fifth of a gateway is the one kernel function that wakes another
 
 **Pure ACKs** are 29% of the packets between 30 local nodes, 41% of those from gateways to nodes, and 64% of those from devices. Linux sends one for every second segment that has no answer, and after 40 ms.
 No socket option prevents that. An application's ack could replace some, but costs its receiver more than the packet that it saves. Nothing was changed.
+
+## The peer comparison at 512 bytes
+
+It fell from 0.74 to 0.56 of Valkey's efficiency, and only a tenth was explained. **The likely cause is the gateway, although the ratio omits its CPU time.** The driver connects while the gateway is idle, so one
+worker gets every connection. At 31 to 36 µs per send, that worker is saturated near 30,000 sends/s, and the published run passed only at 26,880, after two reductions. A saturated worker moves connections to the others. Each
+reader has 128 subscriptions, and for each the nodes then open a channel and read a majority. X25519 took 3 to 12% of the nodes in runs whose channels were meant to be warm; writes that avoid a stalled node add to that.
+
+These ran side by side once, at a load average of 150 to 200, where a worker gets a fifth of a CPU and saturates early. None met the latency limit, so they suggest the cause and do not measure the ratio.
+
+| Offered sends/s | System | Confirmed/s | Server µs per send | Moved connections |
+|---|---|---|---|---|
+| 8,000 | One gateway | 4,321 | 269 | 183 |
+| | `GATEWAY_COUNT=4` | 6,598 | 178 | 0 |
+| 5,000 | 0.4.0 | 2,676 | 328 | |
+| | Now | 4,880 | 303 | |
+| | Valkey | 4,996 | 174 | |
+
+The default stays one gateway, so that the ratio compares with earlier ones. The nodes' profile at 512 B is flat: copies 7%, AES-GCM 7%, the first touch of new memory 5%, the allocator 4%, and then cache misses in tables of
+100,000 mailboxes. Sockets are 5%, so the links cannot supply a factor of two.
