@@ -1,6 +1,6 @@
 # 33.7 Backups and imports of old releases are `synced` without blobs
 
-Open.
+Fixed for the imports of this release.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -8,6 +8,10 @@ Open.
 
 **Cause.** 0.1.0 left no tokens, and an overwrite keeps the file's identity.
 
-**Attempt.** None was built. Which blobs are missing stays unknown, but each such import could append `LostHistory`. Nearly every upgraded group would then get one needless entry.
+**Fix.** Which blobs are missing stays unknown, so it is a report (`completeness/imports.rs`). An imported group of one appends `LostHistory` with `CopiedDirectory`. So does a device that is confirmed while a member of 0.1.0 is silent, unless that member has answered by the end of the drain. Statuses pass the report on only until it has, so later devices of the group get none.
 
-**Test.** The first two cases are expected failures in `test_upgraded_backups.py`. The other two have no test.
+**Cost.** One needless entry on the device of a group of one, and on all but the last devices to upgrade in a group of three or more. The notes app fails one run there.
+
+**Open.** A snapshot that an earlier release has imported has no trace left of how it was confirmed. Nothing was built for the torn backup of 0.2.0 and the second log, which have no test.
+
+**Test.** `test_upgraded_backups.py`, whose import by 0.4.0 is an expected failure, and `passes_snapshot_report_on_until_the_dormant_member_has_answered`.

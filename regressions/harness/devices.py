@@ -211,7 +211,14 @@ def decode_blobs(events: Iterable[Event]) -> list[bytes]:
     return [base64.b64decode(event["data"]) for event in events if event["event"] in kinds]
 
 
-def assert_complete_or_told(device: Device, expected_blobs: Sequence[bytes]) -> None:
+def omit_snapshot_report(inbox: Iterable[Event]) -> list[Event]:
+    """Omits the entry of a device of 0.1.0 that was confirmed before every member had answered."""
+    return [event for event in inbox if event.get("cause") != "copied_directory"]
+
+
+def assert_complete_or_told(
+    device: Device, expected_blobs: Sequence[bytes], *, omits_snapshot_report: bool = False
+) -> None:
     """Asserts that `recv` waits for a peer, or prints or reports as lost all of `expected_blobs`."""
     results = []
 
@@ -221,6 +228,8 @@ def assert_complete_or_told(device: Device, expected_blobs: Sequence[bytes]) -> 
 
     require(wait_until(has_drained_mailbox, SETUP_TIMEOUT_S), results[-1].stderr)
     inbox = parse_events(results[-1])
+    if omits_snapshot_report:
+        inbox = omit_snapshot_report(inbox)
     missing_blobs = set(expected_blobs) - set(decode_blobs(inbox))
     lost_count = sum(
         loss["last_seq"] - loss["first_seq"] + 1 if loss["sender"] else math.inf

@@ -12,6 +12,7 @@ from harness.devices import (
     create_group,
     create_notes,
     decode_blobs,
+    omit_snapshot_report,
     sync_devices,
 )
 from harness.processes import MIB, require, require_condition, run_command, wait_until
@@ -30,6 +31,11 @@ def fill_mailboxes(sender):
             "a mailbox is not full",
         )
         time.sleep(2)
+
+
+def receive_imported_inbox(device):
+    is_synced, inbox = device.receive_inbox()
+    return is_synced, omit_snapshot_report(inbox)
 
 
 @pytest.mark.parametrize("release", ["previous_release", "third_release"])
@@ -155,7 +161,7 @@ def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_releas
     cluster.upgrade_program()
     sync_devices([phone, laptop, desktop, tablet], 3)
 
-    assert_complete_or_told(laptop, NOTES)
+    assert_complete_or_told(laptop, NOTES, omits_snapshot_report=True)
 
 
 def test_pruned_history_is_reported_as_lost_and_own_pruning_is_not(root, first_release):
@@ -171,8 +177,8 @@ def test_pruned_history_is_reported_as_lost_and_own_pruning_is_not(root, first_r
     cluster.upgrade_program()
     sync_devices([phone, tablet, laptop], 2)
 
-    assert phone.receive_inbox() == tablet.receive_inbox() == (True, [])
-    is_synced, inbox = laptop.receive_inbox()
+    assert receive_imported_inbox(phone) == receive_imported_inbox(tablet) == (True, [])
+    is_synced, inbox = receive_imported_inbox(laptop)
     assert is_synced and [event["event"] for event in inbox] == ["deferred", "lost"]
 
 
@@ -469,7 +475,7 @@ def test_last_holder_of_unproven_records_is_safe_to_wipe_only_after_their_backfi
     with Session(laptop), Session(phone):
         tablet.run_command("handover", f"--timeout={timeout_s}s")
 
-    is_synced, inbox = laptop.receive_inbox()
+    is_synced, inbox = receive_imported_inbox(laptop)
     blobs = decode_blobs(inbox)
     kinds = [(event["event"], event.get("may_be_duplicate")) for event in inbox]
     assert is_synced and kinds == [("lost", None), *[("backfill", True)] * len(blobs)] * has_trigger

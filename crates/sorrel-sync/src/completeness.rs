@@ -6,11 +6,13 @@
 //! | Module | Question |
 //! |---|---|
 //! | `heads` | Has a member named the last blob of every sender? |
+//! | `imports` | May the heads from release 0.1.0 be those of snapshots? |
 //! | `recovery` | Has the relay lost this device's mailbox, and who has answered since? |
 //! | `restores` | May this storage be a backup that no token reveals? |
 //! | `verdicts` | What follows for `synced`, `sent` and the statuses? |
 
 mod heads;
+mod imports;
 mod recovery;
 mod restores;
 mod sync_state;
@@ -21,6 +23,7 @@ use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::slot::SlotValue;
 
 pub(crate) use self::heads::{EarlyReplay, EpochTrust, Heads, HeadsChange};
+pub(crate) use self::imports::UnprovenImport;
 pub(crate) use self::recovery::{Answers, Evidence, RecoveryState};
 pub(crate) use self::restores::{CopyState, RestoreState, TokenHistory};
 pub use self::sync_state::SyncState;
@@ -39,6 +42,7 @@ pub(crate) struct Completeness {
     stored: Cached<StoredCompleteness, Tagged>,
     /// The storage's instance ID has changed, even if no token has shown a restore.
     pub was_copied: Cached<bool>,
+    unproven_import: Cached<Option<UnprovenImport>>,
     /// The read for [`CopyState::EntryUnverified`], and the value that it expects.
     entry_read: Option<(Requests, SlotValue)>,
 }
@@ -77,6 +81,7 @@ impl Completeness {
         database: &mut Database,
         direction: Direction,
     ) -> StorageResult {
+        (self.unproven_import).transfer_state(database, Singleton::UnprovenImport, direction)?;
         (self.was_copied).transfer_state(database, Singleton::WasCopied, direction)?;
         self.stored
             .transfer_state(database, Singleton::Completeness, direction)

@@ -124,6 +124,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         AdderWait,
         WasCopied,
         UpgradeHeads,
+        UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
     ]
@@ -209,6 +210,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Quarantine => assert_tagged_samples::<delivery::quarantine::StoredQuarantine>,
         Singleton::AnswerAttachments => {
             assert_tagged_samples::<ByDevice<delivery::transfers::Attachments>>
+        }
+        Singleton::UnprovenImport => {
+            Fixtures::assert_samples::<Option<completeness::UnprovenImport>>
         }
         Singleton::UpgradeHeads => Fixtures::assert_samples::<history::UpgradeHeads>,
         Singleton::SkippedCopies => Fixtures::assert_samples::<delivery::outbox::SkippedCopies>,

@@ -114,10 +114,10 @@ impl Completeness {
         true
     }
 
-    /// Applies the complete heads of a member, which has reported `lost_history`.
+    /// Applies the complete heads of the member `peer_id`, which has reported `lost_history`.
     pub fn handle_complete_heads(
         &mut self,
-        lost_history: Option<LostHistory>,
+        (peer_id, mut lost_history): (DeviceId, Option<LostHistory>),
         history: &mut History,
         database: &mut Database,
     ) -> StorageResult<HeadsChange> {
@@ -131,7 +131,15 @@ impl Completeness {
             Heads::Missing(..) => HeadsChange::Arrival,
             Heads::Unconfirmed(_) => HeadsChange::Confirmation,
         };
+        let silent_ids = self.list_awaited_ids();
         self.end_wait_for_heads(Heads::Known);
+        // The members that this device awaits may answer before its drain ends.
+        if !silent_ids.is_empty()
+            && (lost_history.take_if(|lost| lost.cause == LossCause::CopiedDirectory)).is_some()
+        {
+            self.record_unproven_import(silent_ids);
+            self.record_member_answer(peer_id);
+        }
         let reported_epoch = self.stored.lost_history.map(|reported| reported.epoch);
         if let Some(lost) = lost_history.filter(|lost| Some(lost.epoch) > reported_epoch) {
             self.report_lost_history((lost.epoch, lost.cause), history, database)?;
@@ -163,7 +171,11 @@ impl Completeness {
         if has_all_answers
             || has_direct_heads && matches!(state, HeadsState::Unconfirmed { is_direct: true })
         {
+            let silent_ids = self.list_awaited_ids();
             self.end_wait_for_heads(Heads::Known);
+            if !has_all_answers {
+                self.record_unproven_import(silent_ids);
+            }
             HeadsChange::Confirmation
         } else if has_direct_heads != had_direct_heads {
             HeadsChange::Description
@@ -206,7 +218,15 @@ impl Completeness {
         }
     }
 
+    fn list_awaited_ids(&self) -> BTreeSet<DeviceId> {
+        match &self.stored.heads {
+            Heads::Unconfirmed(ids) => ids.clone(),
+            _ => BTreeSet::new(),
+        }
+    }
+
     fn end_wait_for_heads(&mut self, heads: Heads) {
+        *self.unproven_import = None;
         self.stored.heads = heads;
         self.settle_untraceable_copy();
     }

@@ -118,8 +118,8 @@ impl Completeness {
         is_new
     }
 
-    /// The mailboxes are drained, so their tokens would have revealed a restore. An untraceable copy that
-    /// waits for no member tells the app. No later device inherits that report, and nothing waits.
+    /// The mailboxes are drained, so their tokens would have revealed a restore. An untraceable copy or an
+    /// unproven import that waits for no member tells the app.
     pub fn handle_drain(
         &mut self,
         history: &mut History,
@@ -128,7 +128,9 @@ impl Completeness {
         if self.is_restore_unchecked() {
             self.stored.restore = RestoreState::None;
         }
-        if matches!(self.stored.heads, Heads::Known) && self.settle_untraceable_copy() {
+        if matches!(self.stored.heads, Heads::Known)
+            && (self.settle_untraceable_copy() | self.take_import_report())
+        {
             history.append_lost_history(LossCause::CopiedDirectory, database)?;
         }
         Ok(())
@@ -143,6 +145,7 @@ impl Completeness {
     ) -> StorageResult {
         if matches!(self.stored.heads, Heads::Known) {
             self.settle_untraceable_copy();
+            self.take_import_report();
             history.append_lost_history(LossCause::Import, database)?;
         }
         Ok(())

@@ -108,7 +108,7 @@ impl Completeness {
             },
             Heads::Partial => HeadsState::Missing,
             Heads::Known => HeadsState::Complete {
-                lost_history: self.stored.lost_history,
+                lost_history: (self.stored.lost_history).or(self.describe_unproven_import()),
             },
         }
     }

@@ -313,7 +313,7 @@ impl fmt::Display for LossCause {
             Self::RelayDataLoss => "the relay has lost data",
             Self::NoMemberWithHeads => "no member knows the last blob of every sender",
             Self::ForkedSender => "a sender of lost blobs was restored or cloned",
-            Self::CopiedDirectory => "this directory is a copy, and its original is unknown",
+            Self::CopiedDirectory => "this directory may be a copy whose original is unknown",
             Self::Archive => "the archive may lack the newest blobs",
             Self::Import => "release 0.1.0 has omitted blobs",
         })

@@ -276,7 +276,9 @@ async fn upgrades_version_1_device_that_several_processes_open_at_once() {
 
 /// Returns the blobs in `events` as text, by sender.
 fn group_blobs(events: &[Value]) -> BTreeSet<Vec<String>> {
-    assert!(events.iter().all(|event| event["event"] != "lost"));
+    // Devices of 0.1.0 that confirm each other beside a silent member report that they may be snapshots.
+    let is_loss = |event: &Value| event["event"] == "lost" && event["cause"] != "copied_directory";
+    assert!(!events.iter().any(is_loss));
     let mut blobs = BTreeMap::<_, Vec<_>>::new();
     for event in events {
         for (_, data) in decode_blobs(std::slice::from_ref(event)) {

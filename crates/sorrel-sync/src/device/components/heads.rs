@@ -35,7 +35,11 @@ impl Components {
                     self.reader.checkpoint.handle_heads(source.epoch);
                 }
                 let (history, database) = (&mut self.history, &mut context.database);
-                (self.completeness).handle_complete_heads(lost_history, history, database)?
+                (self.completeness).handle_complete_heads(
+                    (sender, lost_history),
+                    history,
+                    database,
+                )?
             }
             _ => (self.completeness).handle_incomplete_heads(
                 sender,

@@ -39,6 +39,7 @@ impl Components {
 
     /// Ends the reads that a full status of `sender` makes needless.
     pub(super) fn record_imported_answer(&mut self, sender: DeviceId) {
+        self.completeness.record_member_answer(sender);
         let holder_id = self.roster.get_holder_id(sender);
         self.import.later_entries.record_answer(holder_id);
         if self.completeness.awaits_confirmation(sender) || self.roster.was_member(holder_id, 0) {

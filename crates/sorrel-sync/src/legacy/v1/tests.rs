@@ -66,6 +66,16 @@ fn sign_removal_with_head(author: &Identity, target: &Identity, head: Position) 
     Entry::sign(author, Change::Remove(cutoff))
 }
 
+/// The entry of a device that may be a snapshot, and is `synced` without every member's answer.
+const SNAPSHOT_REPORT: InboxContent = InboxContent::LostHistory {
+    cause: crate::LossCause::CopiedDirectory,
+};
+
+fn list_entries_except_snapshot_report(process: &mut TestDevice) -> Vec<InboxContent> {
+    let contents = process.list_inbox().into_iter();
+    Vec::from_iter(contents.filter(|content| *content != SNAPSHOT_REPORT))
+}
+
 #[test]
 fn skips_first_entry_of_removed_device_and_tells_it() {
     let ([first, second, removed], relay) =
@@ -99,7 +109,7 @@ fn sends_nothing_before_removal_that_first_entry_lacks() {
     relay.run_devices(&mut [&mut first, &mut removed]);
 
     assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
-    assert_eq!(removed.list_inbox(), []);
+    assert_eq!(removed.list_inbox(), [SNAPSHOT_REPORT]);
     assert_one_group(relay, &mut [&mut first, &mut second]);
 }
 

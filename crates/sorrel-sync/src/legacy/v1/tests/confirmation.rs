@@ -32,7 +32,7 @@ fn waits_for_member_and_fetches_what_original_has_taken() {
     let mut peer = upgrade_device(relay, &peer, &entries);
     relay.run_devices(&mut [&mut process, &mut peer]);
 
-    assert_eq!(process.list_inbox().len(), 1);
+    assert_eq!(list_entries_except_snapshot_report(&mut process).len(), 1);
     assert_eq!(process.list_blobs_from(sender.device_id), ["taken"]);
     for process in [process, peer] {
         let state = process.device.get_sync_state();
@@ -141,7 +141,9 @@ fn backup_adds_devices_that_joined_after_it_and_waits_for_them() {
     assert_waits_for(&backup, &[&third]);
     let mut second = upgrade_device(relay, &second, &entries);
     assert_one_group(relay, &mut [&mut requester, &mut second, &mut backup]);
-    assert!(!backup.has_lost_history());
+    // It was a group of one at its first drain.
+    let contents = list_entries_except_snapshot_report(&mut backup);
+    assert!(matches!(contents[..], [InboxContent::Blob { .. }]));
 }
 
 #[test]
@@ -196,9 +198,7 @@ fn group_of_one_reports_a_copied_directory_once_and_passes_no_report_on() {
         process.device.add_device(&code, true).unwrap();
         relay.run_devices(&mut [&mut process, &mut added]);
 
-        let cause = crate::LossCause::CopiedDirectory;
-        let expected_report = is_copy.then_some(InboxContent::LostHistory { cause });
-        assert_eq!(process.list_inbox(), Vec::from_iter(expected_report));
+        assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
         assert_eq!(added.list_inbox(), []);
         assert!(is_synced(&process) && is_synced(&added));
     }
@@ -243,8 +243,44 @@ fn two_devices_confirm_each_other_beside_a_dormant_member_unless_both_are_copies
         let mut sender = upgrade_device(relay, &sender, &entries);
         relay.run_devices(&mut [&mut first, &mut second, &mut sender]);
         for process in [&mut first, &mut second] {
-            assert!(is_synced(process) && process.list_inbox().is_empty());
+            assert!(is_synced(process));
+            assert_eq!(
+                process.list_inbox(),
+                Vec::from_iter(has_original.then_some(SNAPSHOT_REPORT))
+            );
         }
+        assert_eq!(sender.list_inbox(), []);
+    }
+}
+
+/// Bug 33.7. All three may be snapshots that lack the blobs of the dormant member.
+#[test]
+fn passes_snapshot_report_on_until_the_dormant_member_has_answered() {
+    let (members, relay) = ([1, 2, 3, 4].map(create_identity), &mut Default::default());
+    let (entries, mut processes) = (found_group(&members.each_ref()), Vec::new());
+
+    for owner in &members {
+        processes.push(upgrade_device(relay, owner, &entries));
+        relay.run_devices(&mut Vec::from_iter(&mut processes));
+        if processes.len() >= 3 {
+            let mut added = relay.create_device(false);
+            let code = added.device.get_link_code().unwrap();
+            processes[0].device.add_device(&code, true).unwrap();
+            let mut running = Vec::from_iter(processes.iter_mut().chain([&mut added]));
+            relay.run_devices(&mut running);
+            let has_dormant_member = processes.len() < members.len();
+            assert!(is_synced(&added));
+            assert_eq!(added.has_lost_history(), has_dormant_member);
+            (processes[0]
+                .device
+                .remove_device(added.device.get_device_id(), true))
+            .unwrap();
+            relay.run_devices(&mut Vec::from_iter(&mut processes));
+        }
+    }
+
+    for process in &mut processes[..3] {
+        assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
     }
 }
 
@@ -257,7 +293,7 @@ fn syncs_group_of_one_by_itself() {
     let mut process = upgrade_device(relay, &member, &entries);
 
     assert_one_group(relay, &mut [&mut process]);
-    assert_eq!(process.list_inbox(), []);
+    assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
 }
 
 #[test]

@@ -105,7 +105,8 @@ fn recovers_blobs_of_headers_from_holder() {
         let mut added = scenario.upgrade_added_device();
 
         assert_eq!(list_recovered_seqs(&mut added), expected_seqs);
-        assert!(!added.has_lost_history());
+        let mut contents = list_entries_except_snapshot_report(&mut added).into_iter();
+        assert!(!contents.any(|content| matches!(content, InboxContent::LostHistory { .. })));
         scenario.remove_author();
         assert!(scenario.is_holder_safe_to_wipe(&mut added));
         assert_eq!(scenario.prune_holder(), 5);

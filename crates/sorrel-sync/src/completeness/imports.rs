@@ -1,0 +1,51 @@
+//! Imported heads that no member could prove.
+//!
+//! Release 0.1.0 left no tokens, and a snapshot keeps its file's identity. So a group of one may be a snapshot from
+//! before an addition, and two devices that confirm each other may both be snapshots. A wait for the silent members
+//! could last 18 months, so such a device reports a loss of unknown size instead.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Completeness;
+use crate::base::identity::DeviceId;
+use crate::message::{LossCause, LostHistory};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnprovenImport {
+    /// The members of version 1 that have not answered. Empty in a group of one.
+    silent_ids: BTreeSet<DeviceId>,
+    is_reported: bool,
+}
+
+impl Completeness {
+    /// The heads count as known, although `silent_ids` or unknown members may have sent further blobs.
+    pub fn record_unproven_import(&mut self, silent_ids: BTreeSet<DeviceId>) {
+        *self.unproven_import = Some(UnprovenImport {
+            silent_ids,
+            is_reported: false,
+        });
+    }
+
+    /// A full status of `peer_id` has named all that it has.
+    pub fn record_member_answer(&mut self, peer_id: DeviceId) {
+        (self.unproven_import)
+            .take_if(|import| import.silent_ids.remove(&peer_id) && import.silent_ids.is_empty());
+    }
+
+    /// Returns the report that a device inherits with these heads, until each silent member has answered.
+    pub(super) fn describe_unproven_import(&self) -> Option<LostHistory> {
+        let import = self.unproven_import.as_ref()?;
+        (!import.silent_ids.is_empty()).then_some(LostHistory {
+            epoch: 0,
+            cause: LossCause::CopiedDirectory,
+        })
+    }
+
+    /// Returns true once for each unproven import.
+    pub(super) fn take_import_report(&mut self) -> bool {
+        let import = self.unproven_import.as_mut();
+        import.is_some_and(|import| !std::mem::replace(&mut import.is_reported, true))
+    }
+}
