@@ -89,12 +89,29 @@ impl Oracle {
                 });
             }
         }
+        self.record_skipped_blobs(device, sender_id, seqs.clone());
         let app = &mut self.installations[device.0].app;
         app.has_deferred = true;
-        app.skipped_seqs
-            .extend(seqs.clone().map(|seq| (sender_id, seq)));
         app.deferrals.ranges.push((sender_id, seqs));
         Ok(())
+    }
+
+    /// Records a `Deferred` or `Lost` entry of `device`.
+    pub(super) fn record_skipped_blobs(
+        &mut self,
+        device: DeviceHandle,
+        sender_id: DeviceId,
+        seqs: RangeInclusive<u64>,
+    ) {
+        let epoch = self.get_epoch(device).unwrap_or(0);
+        let app = &mut self.installations[device.0].app;
+        let blobs = seqs.filter_map(|seq| self.blobs_by_seq.get(&(sender_id, seq)));
+        for &blob in blobs
+            .flatten()
+            .filter(|blob| !app.seen_blobs.contains(blob))
+        {
+            app.skip_epochs.entry(blob).or_insert(epoch);
+        }
     }
 
     /// Returns whether the inbox of `device` may continue after `blob`.
@@ -145,8 +162,10 @@ impl Oracle {
         })
     }
 
-    /// Returns whether another installation than `device` has pruned or skipped `blob`, or a blob that follows it.
+    /// Returns whether another installation than `device` has pruned `blob` or a blob that follows it, or has skipped
+    /// one: before `device` joined, or as history from before its own ID joined.
     fn is_discarded_elsewhere(&self, device: DeviceHandle, blob: BlobId) -> bool {
+        let first_epoch = self.log.find_first_epoch(self.get_device_id(device));
         let is_discarded = |blob: BlobId| {
             (self
                 .iterate_installations()
@@ -154,9 +173,10 @@ impl Oracle {
             .any(|other| {
                 let app = self.get_app(other);
                 app.seen_blobs.contains(&blob) && !app.retained_blobs.contains(&blob)
-                    || app
-                        .skipped_seqs
-                        .contains(&(self.blobs[blob.0].sender_id, self.blobs[blob.0].seq))
+                    || app.skip_epochs.get(&blob).is_some_and(|&epoch| {
+                        Some(epoch) < first_epoch
+                            || !self.is_recipient(self.get_device_id(other), blob)
+                    })
             })
         };
         is_discarded(blob) || self.list_descendants(blob).into_iter().any(is_discarded)

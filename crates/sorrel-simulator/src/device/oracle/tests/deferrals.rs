@@ -58,6 +58,26 @@ fn rejects_the_deferral_of_a_blob_that_was_sent_to_the_device() {
 }
 
 #[test]
+fn rejects_a_deferral_that_rests_on_the_skip_of_a_recipient_after_the_join() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder] = simulation.create_group();
+    let blob = simulation.send_blob(author, b"first");
+    simulation.run_until_converged();
+    let device = simulation.add_device(author);
+    simulation.run_until_converged();
+    let oracle = &mut simulation.oracle;
+    let join_epoch = oracle.get_epoch(device).unwrap();
+    oracle.installations[device.0].app.seen_blobs.remove(&blob);
+    let mut check_with_skip_epoch = |epoch| {
+        (simulation.oracle.installations[holder.0].app.skip_epochs).insert(blob, epoch);
+        check_deferral(&mut simulation, [author, device], 1)
+    };
+
+    assert_violation!(check_with_skip_epoch(join_epoch), ForbiddenDeferral);
+    check_with_skip_epoch(join_epoch - 1).unwrap();
+}
+
+#[test]
 fn finds_a_blob_that_an_online_member_holds_and_another_lacks() {
     let (mut simulation, devices @ [author, device]) = join_after_pruning(false);
     let blob = simulation.send_blob(author, b"second");
