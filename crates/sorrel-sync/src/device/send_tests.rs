@@ -3,8 +3,8 @@
 use sorrel_wire::codec;
 
 use crate::base::database::Table;
-use crate::base::record::{Position, RecordHeader};
-use crate::history::{Origin, StoredRecord};
+use crate::base::record::{Position, RecordHeader, RecordId};
+use crate::history::{ArrivedRecord, Origin, StoredRecord};
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
 use crate::{BlobId, BlobState, Event, InboxContent, SendOptions, SendReceipt, unpack_blob};
 
@@ -258,15 +258,7 @@ fn assert_attached_deletion_has_entry(is_named: bool) {
     let [mut sender, mut peer] = create_pair(&mut relay);
     let id = sender.device.send(None, "blob".into()).unwrap().id;
     relay.run_devices(&mut [&mut sender, &mut peer]);
-    sender.device.delete_blobs(&[id]).unwrap();
-    let deletion = sender.device.transact(|components, context| {
-        let stream = components.history.get_stream(id.author).unwrap();
-        let mut record = stream.read_record(0, 2, &mut context.database)?;
-        record.attachment = Some(crate::message::Attachment::Listing);
-        let payload = record.load_payload(&mut context.database)?;
-        Ok((record, payload))
-    });
-    let deletion = deletion.unwrap();
+    let deletion = sign_attached_deletion(&mut sender, id);
 
     let result = peer.device.transact(|components, context| {
         let history = &mut components.history;
@@ -286,4 +278,60 @@ fn assert_attached_deletion_has_entry(is_named: bool) {
         last_entry,
         Some(InboxContent::Deletion { seq: 2, .. })
     ));
+}
+
+/// Deletes the blob `id`, and returns that deletion as a transfer attaches it.
+fn sign_attached_deletion(sender: &mut TestDevice, id: RecordId) -> ArrivedRecord {
+    sender.device.delete_blobs(&[id]).unwrap();
+    let deletion = sender.device.transact(|components, context| {
+        let stream = components.history.get_stream(id.author).unwrap();
+        let mut record = stream.read_record(0, stream.get_highest_seq(), &mut context.database)?;
+        record.attachment = Some(crate::message::Attachment::Listing);
+        let payload = record.load_payload(&mut context.database)?;
+        Ok((record, payload))
+    });
+    deletion.unwrap()
+}
+
+/// Bug 58.1. With `has_gap`, an earlier deletion of that author has reached no member.
+#[test]
+fn attached_deletion_of_a_removed_author_reaches_every_member() {
+    for (has_gap, is_removed_first) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut relay = TestRelay::default();
+        let [mut sender, mut holder] = create_pair(&mut relay);
+        let mut other = relay.create_device(false);
+        let link_code = other.device.get_link_code().unwrap();
+        sender.device.add_device(&link_code, true).unwrap();
+        let ids = ["first", "second"].map(|data| sender.device.send(None, data.into()).unwrap().id);
+        let options = SendOptions {
+            replaces: Vec::from_iter(has_gap.then_some(ids[0])),
+            ..SendOptions::default()
+        };
+        (sender.device.send_with_options("third".into(), &options)).unwrap();
+        relay.run_devices(&mut [&mut sender, &mut holder, &mut other]);
+        let deletion = sign_attached_deletion(&mut sender, ids[1]);
+
+        let mut deletions = vec![deletion];
+        for is_removal in [is_removed_first, !is_removed_first] {
+            if is_removal {
+                holder.device.remove_device(ids[1].author, true).unwrap();
+            } else {
+                let result = holder.device.transact(|components, context| {
+                    let records = std::mem::take(&mut deletions);
+                    Ok((components.history).store_records(records, &components.roster, context)?)
+                });
+                result.unwrap();
+            }
+            (0..3).for_each(|_| relay.run_devices(&mut [&mut holder, &mut other]));
+        }
+
+        for process in [&mut holder, &mut other] {
+            assert_eq!(
+                process.list_blobs_from(ids[1].author),
+                ["first", "third"],
+                "has_gap={has_gap} is_removed_first={is_removed_first}"
+            );
+        }
+    }
 }
