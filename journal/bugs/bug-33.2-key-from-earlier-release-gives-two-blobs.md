@@ -8,6 +8,12 @@ Open.
 
 **Cause.** The salt of those releases does not derive from the directory, so the two payload hashes differ. This is the remainder of [20.183](bug-20.183-repeated-key-is-duplicated-across-upgrade.md).
 
-**Attempt.** None was built. Equal bytes alone must not make a `Duplicate`, which apps drop. A copy's `Blob` could get `may_be_duplicate` if an earlier record of its directory has equal bytes or is pruned.
+**Attempt.** None was built. Equal bytes alone must not make a `Duplicate`, which apps drop, so a `Blob` would need `may_be_duplicate`.
+
+| Who decides | Result, on paper |
+|---|---|
+| The recipient, if an earlier record of that directory from before 0.4.0 has equal bytes or is pruned. | Refuted. A record does not show its release, and the recipient in the test applies the first blob only after its upgrade. |
+| The recipient, for records of any release. | Sound only if it also marks the first blob when that arrives second. Once an app prunes, nearly every blob of each restored phone has the mark, which then says nothing. |
+| The copy, which can recompute each earlier salt from a record's parent. | The one left to try. It is exact for 0.3.0, and proves equal bytes for 0.1.0 and 0.2.0. It needs an index of the original's records, and an alias that 0.4.0 ignores. It misses a send that precedes the copy's repair. |
 
 **Test.** `test_key_from_before_the_upgrade_gives_one_unmarked_blob`, an expected failure.
