@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 use sorrel_simulator::device::{
-    BlobId, DAY, DeviceHandle, LinkProperties, MINUTE, Presence, SECOND, Simulation,
+    BlobId, DAY, DeviceHandle, FaultRates, LinkProperties, MINUTE, Presence, SECOND, Simulation,
 };
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 use sorrel_workload::derive_rng;
@@ -119,6 +119,34 @@ fn new_device_of_a_silent_adder_reads_nothing_until_a_member_has_its_deletions()
 
     assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
     wake_and_converge(&mut simulation);
+}
+
+/// The adder's last status can overtake the deletion, which the new device cannot check without the heads.
+#[test]
+fn new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_quarantine() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [phone, laptop] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, laptop, 2);
+        simulation.delete_blobs(laptop, &blobs[..1]);
+        simulation.run_for(MINUTE);
+        let backup = simulation.take_closed_backup(phone);
+        send_until_sent(&mut simulation, phone, 1);
+        simulation.set_presences(&[phone, laptop], Presence::Asleep);
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_for(MINUTE);
+        simulation.set_fault_rates(FaultRates {
+            late_push: 0.5,
+            ..FaultRates::default()
+        });
+
+        let new_device = simulation.add_device(copy);
+        simulation.send_blob(copy, b"later");
+        simulation.run_for(MINUTE);
+
+        assert_eq!(simulation.list_inbox(new_device), [], "seed={seed}");
+        wake_and_converge(&mut simulation);
+    }
 }
 
 #[test]

@@ -222,7 +222,9 @@ impl Components {
     /// Returns whether the wait for the adder has ended.
     pub(super) fn finish_attachment_drain(&mut self, context: &mut Context) -> bool {
         let answer_nonces = std::mem::take(&mut self.attachment_drain.answer_nonces);
-        let has_push = std::mem::take(&mut self.attachment_drain.has_push);
+        // That drain may have brought the first deletion that stays in quarantine.
+        let has_push =
+            std::mem::take(&mut self.attachment_drain.has_push) && !self.has_blocked_deletions();
         self.repair.confirm_answers(&answer_nonces, context);
         let has_ended =
             self.adder_wait.is_some() && (has_push || self.find_awaited_adder().is_none());

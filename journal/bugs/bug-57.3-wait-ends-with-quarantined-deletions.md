@@ -1,0 +1,11 @@
+# 57.3 A new device without the heads reads a blob that its adder has deleted
+
+**Found by** `deletion` seed 57200302, by the rule "late disclosure".
+
+**Symptom.** A restored backup without the heads added a device, and pushed its deletion. The new device then showed the deleted blob, which came from a member that lacked the deletion.
+
+**Cause.** The adder's last status had overtaken the deletion. So the quarantine was empty when the device requested the drain that ends its wait, and it did not look again after that drain.
+
+**Fix.** The wait ends only if no deletion is blocked after the drain either.
+
+**Test.** `new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_quarantine` in the simulator's tests.
