@@ -1,6 +1,8 @@
 //! A restricted device that accepts the loss of what silent members hold.
 
-use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, MINUTE, Presence, ShardLoss, Simulation,
+};
 use sorrel_sync::{BlobState, DeviceError, InboxContent, SyncState, WaitCause};
 
 use crate::{
@@ -209,4 +211,36 @@ fn members_that_have_abandoned_each_other_get_sent_once_all_have_answered() {
     wake_and_converge(&mut simulation);
 
     assert_eq!(simulation.get_blob_state(blob), BlobState::Delivered);
+}
+
+/// In some runs, the loss spares the adder's status for the new device, and takes its seal.
+#[test]
+fn new_device_takes_no_status_from_before_a_loss_for_the_answer_of_an_abandoned_member() {
+    let mut abandonment_count = 0;
+    for seed in 0..40 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [phone] = simulation.create_group();
+        let (tablet, link_code) = simulation.link_device();
+        simulation.set_presence(tablet, Presence::Asleep);
+        let change_id = simulation.request_addition(phone, &link_code, false);
+        (simulation.wait_for_change(phone, change_id.unwrap())).unwrap();
+        simulation.add_dormant_device(phone);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.lose_relay_shards(u8::MAX, ShardLoss::RandomHalf);
+        simulation.set_presence(tablet, Presence::Online);
+        simulation.run_for(MINUTE);
+
+        let result = simulation.request_removal(tablet, simulation.get_device_id(phone), true);
+        if matches!(result, Err(DeviceError::NotRemoved { .. })) {
+            abandonment_count += 1;
+            let blob = simulation.send_blob(tablet, b"note");
+            simulation.run_for(MINUTE);
+            assert_eq!(
+                simulation.get_blob_state(blob),
+                BlobState::Queued,
+                "seed={seed}"
+            );
+        }
+    }
+    assert!(abandonment_count > 0);
 }
