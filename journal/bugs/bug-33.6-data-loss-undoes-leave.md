@@ -1,6 +1,6 @@
 # 33.6 After relay data loss, a leave is undone, and a founder's backup is a group of one
 
-The leave is fixed. The backup is open.
+The leave is fixed. The backup is open after the erasure of all disks.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -13,6 +13,7 @@ A rollback of its stored roster would have made it a member again in between, wh
 
 **Cost.** One epoch. Each later sync of that device reads those slots again.
 
-**The backup.** On paper only: it could await its original on a relay with a loss notice. But a cluster whose disks are all erased forms again without one, so the backup sees the same as a directory that was moved before its first sync. That case, which is the test's, first needs such a notice.
+**Fix of the backup, in part.** It awaits its original if the relay has a loss notice for the shard of its mailbox. So a founder that was only moved before its first sync, in a shard that has ever lost data, needs one forced removal of its own ID.
+A cluster whose disks are all erased forms again without a notice. The backup then sees the same as a moved directory on a new relay, which must not wait ([20.151](bug-20.151-moved-founder-reports-a-loss.md)). That case needs a relay that knows that it has served before.
 
-**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` is an expected failure.
+**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` is an expected failure.

@@ -98,6 +98,15 @@ impl Completeness {
         self.stored.copy = CopyState::Untraceable;
     }
 
+    /// Lets an untraceable copy count as a restore that only its mailbox could rule out. Returns whether it is one.
+    pub fn suspect_untraceable_copy(&mut self) -> bool {
+        let is_untraceable = self.settle_untraceable_copy();
+        if is_untraceable {
+            self.stored.restore = RestoreState::Unchecked;
+        }
+        is_untraceable
+    }
+
     /// The relay has lost the checkpoint, which could have ruled a restore out. Returns whether this device
     /// assumes one.
     pub fn handle_lost_tokens(&mut self) -> bool {

@@ -14,10 +14,15 @@ impl Simulation {
         members.try_into().expect("the group has SIZE members")
     }
 
+    /// Creates a group of one. Virtual time does not advance, so that device has never synced.
+    pub fn create_founder(&mut self) -> DeviceHandle {
+        assert!(self.hosts.is_empty(), "a simulation has one group");
+        self.install_device(Device::create)
+    }
+
     /// Like [`Self::create_group`], for a size that is chosen at run time.
     pub fn create_sized_group(&mut self, group_size: usize) -> Vec<DeviceHandle> {
-        assert!(self.hosts.is_empty(), "a simulation has one group");
-        let founder = self.install_device(Device::create);
+        let founder = self.create_founder();
         let mut members = vec![founder];
         // Members that followed each addition would exchange heads in every epoch.
         members.extend((1..group_size).map(|_| self.add_dormant_device(founder)));
