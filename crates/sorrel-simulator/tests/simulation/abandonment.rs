@@ -163,7 +163,7 @@ fn two_devices_that_have_abandoned_every_member_with_heads_exchange_blobs() {
 
 #[test]
 fn blob_becomes_sent_only_once_the_member_that_a_recovery_has_abandoned_returns() {
-    for has_later_epoch in [false, true] {
+    for has_later_epoch in [true, false] {
         let mut simulation = Simulation::from_seed(3);
         let [phone] = simulation.create_group();
         let tablet = add_restricted_device(&mut simulation, phone);
@@ -213,34 +213,46 @@ fn members_that_have_abandoned_each_other_get_sent_once_all_have_answered() {
     assert_eq!(simulation.get_blob_state(blob), BlobState::Delivered);
 }
 
-/// In some runs, the loss spares the adder's status for the new device, and takes its seal.
+/// The loss spares the adder's status for the new device. It might have taken the seal of a later epoch.
 #[test]
 fn new_device_takes_no_status_from_before_a_loss_for_the_answer_of_an_abandoned_member() {
-    let mut abandonment_count = 0;
-    for seed in 0..40 {
-        let mut simulation = Simulation::from_seed(seed);
-        let [phone] = simulation.create_group();
-        let (tablet, link_code) = simulation.link_device();
-        simulation.set_presence(tablet, Presence::Asleep);
-        let change_id = simulation.request_addition(phone, &link_code, false);
-        (simulation.wait_for_change(phone, change_id.unwrap())).unwrap();
-        simulation.add_dormant_device(phone);
-        simulation.set_presence(phone, Presence::Asleep);
-        simulation.lose_relay_shards(u8::MAX, ShardLoss::RandomHalf);
-        simulation.set_presence(tablet, Presence::Online);
-        simulation.run_for(MINUTE);
+    let mut simulation = Simulation::from_seed(6);
+    let [phone] = simulation.create_group();
+    let (tablet, link_code) = simulation.link_device();
+    simulation.drop_updates(phone, tablet);
+    let change_id = (simulation.request_addition(phone, &link_code, false)).unwrap();
+    simulation.run_until(|simulation| simulation.list_roster(tablet).contains(&phone));
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.cancel_update_faults();
+    simulation.wait_for_change(phone, change_id).unwrap();
+    let cells = simulation.copy_cells(tablet);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.lose_relay_shards(u8::MAX, ShardLoss::Everything);
+    simulation.restore_cells(tablet, &cells);
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
 
-        let result = simulation.request_removal(tablet, simulation.get_device_id(phone), true);
-        if matches!(result, Err(DeviceError::NotRemoved { .. })) {
-            abandonment_count += 1;
-            let blob = simulation.send_blob(tablet, b"note");
-            simulation.run_for(MINUTE);
-            assert_eq!(
-                simulation.get_blob_state(blob),
-                BlobState::Queued,
-                "seed={seed}"
-            );
-        }
-    }
-    assert!(abandonment_count > 0);
+    abandon_member(&mut simulation, tablet, phone);
+    let blob = simulation.send_blob(tablet, b"note");
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+}
+
+/// Known issue 33.5.
+#[test]
+#[should_panic(expected = "synced after removal")]
+fn removed_device_that_abandons_its_remover_after_a_loss_is_not_synced() {
+    let mut simulation = Simulation::from_seed(7);
+    let [phone] = simulation.create_group();
+    let tablet = add_restricted_device(&mut simulation, phone);
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.force_removal(phone, tablet);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    abandon_member(&mut simulation, tablet, phone);
+    simulation.run_for(MINUTE);
 }

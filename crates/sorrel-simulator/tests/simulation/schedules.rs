@@ -59,6 +59,12 @@ fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {
     }
 }
 
+/// Bug 57.4.
+#[test]
+fn copy_applies_the_deletion_of_a_former_member_before_it_is_synced() {
+    run_seeds(57_200_629..57_200_630, Profile::Deletion);
+}
+
 #[test]
 fn shows_the_same_notes_on_every_member_and_in_the_archive() {
     let summaries = run_seeds(0..100, Profile::Notes);
