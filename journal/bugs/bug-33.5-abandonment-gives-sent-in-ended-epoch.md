@@ -1,5 +1,7 @@
 # 33.5 After an abandonment, a device gets `sent` in an ended epoch
 
+`sent` is fixed. `synced` on a removed device is open.
+
 **Found by** a model that staged the fault model's exceptions on real processes.
 
 **Symptom.** The relay loses its data. A restricted device that has missed a roster change abandons a silent member. It is then `synced` and gets `sent`, even if it has been removed, and no member gets the blob.
@@ -9,7 +11,11 @@
 **Fix.** An abandonment proves no epoch. The device is `synced`, after its `LostHistory`, and uploads its blobs. None becomes `sent` until a member with complete heads has answered, every member has, or the device has won a slot. The same holds for a new device that abandons every member with heads, since it could not notice a loss.
 An abandonment could instead claim a slot, as a forced removal does. But that forks the log for good where the dormant member would have repaired it.
 
+A new device may still have a status from before the loss, so an abandoned member has not answered until it is heard from.
+
+**What remains.** A device that was removed is `synced` after the abandonment, because it sees the same as one whose members are destroyed. Only a wait helps, and ending that wait is all that an abandonment is for.
+
 **Cost.** If the abandoned member never returns and no member may remove it, that device gets no `sent` again, and so signs no deletion that follows a blob. Its `wait_cause` says so.
 
-**Test.** `test_sent_blob_of_a_device_that_has_abandoned_a_member_arrives`, two tests in the simulator's `abandonment.rs`, and the oracle's rule "sent in an ended epoch".
+**Test.** `test_sent_blob_of_a_device_that_has_abandoned_a_member_arrives`, three tests in the simulator's `abandonment.rs`, and the oracle's rule "sent in an ended epoch", which the first of them breaks without the fix. `removed_device_that_abandons_its_remover_after_a_loss_is_not_synced` is an expected failure.
 The simulated user still discards a device whose later entries no running member knows, since that can never converge, but only one that withholds `sent`.
