@@ -63,6 +63,6 @@ impl HedgeDelay {
     /// Returns the least silence of a suspected node. The writes that a false alarm repeats are
     /// proportional to their latency.
     pub fn get_silent_delay(&self) -> Duration {
-        self.peak_latency.mul_f64(knob!("SILENT", 0.5))
+        self.peak_latency.mul_f64(SILENT_FACTOR)
     }
 }

@@ -5,7 +5,6 @@
 //! worker threads as the load allows then serve them. Workers share no request state: each has its own
 //! connections, node links and router. `docs/gateway.md` describes the behavior and the configuration.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())); *V }} }
 mod admission;
 mod admission_rate;
 mod answer_latency;

@@ -44,7 +44,7 @@ impl RoundTrip {
     /// With `is_compared`, the recent round trip is needed too.
     pub fn is_probe_due(&self, is_compared: bool, now: Instant) -> bool {
         let interval = match is_compared || self.sample_count < MIN_SAMPLE_COUNT {
-            true => Duration::from_millis(knob!("PROBE", 400) as u64),
+            true => PROBE_INTERVAL,
             false => DISTANCE_PROBE_INTERVAL,
         };
         self.unanswered_pings.is_empty()
@@ -86,7 +86,7 @@ impl RoundTrip {
             });
             let sample = sample.min(self.get_distance() + MAX_SAMPLE);
             let smoothed = self.smoothed.unwrap_or(sample);
-            let d = if sample < smoothed { knob!("DOWN", 4) } else { knob!("UP", 4) } as u32; self.smoothed = Some((smoothed * (d - 1) + sample) / d);
+            self.smoothed = Some((smoothed * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR);
         }
     }
 
