@@ -17,7 +17,7 @@ Each entry describes the code of its time. The [manual](../README.md#documentati
 | Clients | [client storage](decisions/client-storage.md), [copy detection](decisions/copy-detection.md), [waiting calls](decisions/waiting-calls.md), [bindings](decisions/bindings.md), [web client](decisions/web-client.md), [one storage](decisions/one-storage.md), [notes conflicts](decisions/notes-conflicts.md) |
 | Replication | [relay model](decisions/relay-model.md), [replica repair](decisions/replica-repair.md), [comparison by changes](decisions/comparison-by-changes.md), [start rule](decisions/start-rule.md), [lost disk detection](decisions/lost-disk-detection.md), [control group](decisions/control-group.md), [shard planner](decisions/shard-planner.md), [pods](decisions/pods.md) |
 | Storage | [store engine](decisions/store-engine.md), [run boundaries](decisions/run-boundaries.md), [one sync commits](decisions/one-sync-commits.md), [store costs](decisions/store-costs.md), [bulk import](decisions/bulk-import.md), [unreadable blocks](decisions/unreadable-blocks.md) |
-| Speed and overload | [data path](decisions/data-path.md), [link threads](decisions/link-threads.md), [link costs](decisions/link-costs.md), [relay data path](decisions/relay-data-path.md), [gateway event loop](decisions/gateway-event-loop.md), [one tick](decisions/one-tick.md), [rounds within a tick](decisions/rounds-within-a-tick.md), [overload control](decisions/overload-control.md), [slow nodes](decisions/slow-nodes.md), [gateway failover](decisions/gateway-failover.md) |
+| Speed and overload | [data path](decisions/data-path.md), [link threads](decisions/link-threads.md), [link costs](decisions/link-costs.md), [relay data path](decisions/relay-data-path.md), [gateway event loop](decisions/gateway-event-loop.md), [one tick](decisions/one-tick.md), [rounds within a tick](decisions/rounds-within-a-tick.md), [overload control](decisions/overload-control.md), [slow nodes](decisions/slow-nodes.md), [gateway failover](decisions/gateway-failover.md), [zone outage](decisions/zone-outage.md) |
 | Security | [cryptographic review](decisions/cryptographic-review.md), [shared cell review](decisions/shared-cell-review.md), [budgets](decisions/budgets.md), [root rotation](decisions/root-rotation.md) |
 | Testing | [device simulator](decisions/device-simulator.md), [honest oracle](decisions/honest-oracle.md), [relay simulation](decisions/relay-simulation.md), [membership model](decisions/membership-model.md), [load generator](decisions/load-generator.md) |
 | Runs on many machines | [where the time goes](measurements/where-the-time-goes.md), [scale run](measurements/scale-run.md), [fleet](measurements/fleet.md), [peak on thirty machines](measurements/peak-on-thirty-machines.md), [eight million devices](measurements/eight-million-devices.md), [thousand nodes](measurements/thousand-nodes.md) |

@@ -22,5 +22,6 @@ delayed the hedges of its own writes.
 Real processes at 300 and 650 sends/s had 289 and 770 ms with the slow node, and 459 and 729 ms with it dead. That was one run each before this fix, on a machine so busy that up to half of it was the generator's lag.
 
 **Remainder.** A dead node closes its links at once, and a slow one is noticed only by its queue. So the first seconds are still worse, and so is the p99.9 afterwards (150 against 42 ms).
+Gateways now [compare their coordinators' answers](../decisions/zone-outage.md#a-node-that-becomes-slow), which lowers the first p99 to between 72 and 184 ms.
 
 **Test.** `node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one` in the relay simulator.

@@ -10,7 +10,7 @@
 | **Ping after one stage of silence, dial after another, and keep the first connection that shows life** | A gateway answers a ping whatever its nodes do. |
 
 A stage is 0.6 s plus the duration of the connection's handshake, which measures both the round trip and the rate. Each ping doubles it until the device is idle, so a stalled relay soon gets only the old timeout.
-The heartbeat within a long upload fell from 2 to 0.5 s, to stay below two stages. This replaced the watchdog that only syncs had. It is in the driver, so the load generator and the web client share it.
+The heartbeat within a long upload fell from 2 to 0.5 s, to stay below two stages. The two stages were [later shortened](zone-outage.md#the-first-20-s). This replaced the watchdog that only syncs had. It is in the driver, so the load generator and the web client share it.
 
 **Result.** Nine nodes, three gateways and three zones in network namespaces, debug builds, load average 60 to 80. All packets of one zone are dropped for 35 s, at 500 sends/s from 3,000 devices in the foreground. No run had a violation.
 
