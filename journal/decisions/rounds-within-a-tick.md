@@ -59,6 +59,28 @@ The standard workloads for 15 s without LTO, alternating on a quiet machine. CPU
 | 30 nodes, 5,000/s | Before | 20.2, 17.5, 19.2 | 42, 28, 32 | 0.939, 0.861, 0.864 |
 | | After | 16.2, 17.8, 17.3 | 29, 31, 31 | 0.857, 0.853, 0.894 |
 
+### 30 machines
+
+One short run each at 40,000 sends/s on the same machines. The second build has other changes too, and its hosts stole more.
+
+| Build | Confirm p50, p99, ms | Probe p50, p99, ms | Nodes + gateways, µs |
+|---|---|---|---|
+| Before | 43, 172 | 18, 74 | 651 + 379 |
+| After | 42, 228 | 21, 123 | 635 + 375 |
+
+**The median fell only relative to the probe's, from 2.4 to 2.0 times, and one pair of runs does not establish that.** The model had promised 3 ms. The stages of the second run, as means in ms:
+
+| Nodes | Input age | Request to its write | To the commit | Commit | Vote to its write | Answer to its write |
+|---|---|---|---|---|---|---|
+| All | 2.5 | 2.8 | 3.5 | 4.9 | 0.9 | 1.2 |
+| The seven whose thread lacked a CPU for up to 3% of the time | 1.3 to 1.5 | 2.4 to 2.6 | 2.8 to 3.1 | 1.6 to 2.2 | 0.3 to 0.5 | 0.8 to 1.1 |
+| The five that lacked it for 16 to 21% | 4.5 to 7.5 | 2.7 to 4.5 | 4.4 to 5.4 | 7.9 to 12.9 | 1.4 to 1.9 | 1.3 to 4.4 |
+
+**What stands in the way.** An undisturbed node's stages add up to 12.5 ms, and the gateway's ticks to 2.4. Two half ticks, 5.4 ms, are the price of one packet per peer and tick. The rest follows the length of a round, and so the CPU per write.
+The hosts' steal adds about 8 ms to the mean. A shorter tick was not compared on these machines: the run with `peer_writes_per_s = 8000` gave no report.
+
+`aperture.width = 1` saved another 0.8 packets per send in `dilated-fleet`, at the same latency. It is no default, since each coordinator would see more copies of a blob.
+
 ## Longer sparse ticks
 
 Thirty nodes at 5,000 sends/s make more than one commit per send, and each costs about 400 µs. `dilated-fleet --gateways 4 --rate 5000 --devices 16000 --dilation 5 --seconds 4 --fsync-us 400`,
@@ -70,11 +92,12 @@ one run each at a load of 110 to 190, which spoiled the confirm times:
 | 8 ms | 1,449 | 1.6; 10.8; 4.3 | 11.9 |
 | 12 ms | 1,340 | 1.2; 9.9; 3.4 | 12.4 |
 
-It is now 10 ms on a node with ten or more peers. **This spends the latency that the polls gained on CPU.** A small cluster keeps 5 ms, since three nodes would pay the same latency for a tenth of the saving.
+It is now 10 ms on a node with ten or more peers. On the quiet machine that change alone took the 30 nodes from 1,790, 1,674 and 1,584 µs to 1,255, 1,262 and 1,237, and from 64 to 60 KB of disk writes.
+The median confirm rose from 17.3 to 19.6 ms, and the p99 stayed at 30. **This spends the latency that the polls gained on CPU.** A small cluster keeps 5 ms, since three nodes would pay the same latency for a tenth of the saving.
 
 ## The gateway's windows
 
-At the peak 0.5% of the writes are paced, which is the share of the large blobs, and 0.1 to 0.7% wait for the write window, all on the few gateways whose machine is starved. So neither window sets the p99 of small blobs on a healthy machine.
+At the peak 0.5% of the writes are paced, which is the share of the large blobs, and 0.1 to 0.7% wait for the write window, all on the few gateways whose machine is starved. So neither window should set the p99 of small blobs on a healthy machine. The wait of small blobs behind large ones in a link was not measured.
 
 Busy groups of 50 are heavy senders, though, and fell 15 s behind at 80,000 sends/s. The bulk window falls whenever the latency is 1.3 times the usual one, whatever the cause, and its least limit of 256 KiB was chosen for 12 ms.
-At 54 ms that is 5 MB/s per worker, about what those groups send. This is computed, not traced. The least limit now grows with the usual latency, up to fourfold. Letting the usual latency rise while the window is full was rejected on paper: it would also accept the queue that the bulk writes cause.
+At 54 ms that is 5 MB/s per worker, about what those groups send. This is computed, not traced. The least limit now grows with the usual latency, up to fourfold, and the gain of that is not measured. Letting the usual latency rise while the window is full was rejected on paper: it would also accept the queue that the bulk writes cause.
