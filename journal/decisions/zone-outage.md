@@ -20,6 +20,7 @@ Shorter delays for short messages would save another 0.2 s, and were not built.
 
 **Left.** A device whose second choice is silent too waits a further 0.25 s, or 0.5 s if the kernel still accepts. On the 30 machines that is two in five. The delivery p99 of these windows is
 the foreground's ping interval, and halving that costs a core per 420,000 connections.
+Admission slowed down only in the first 5 s, when late answers lowered its rate and it rejected 370 connections a second. That was not changed.
 
 **Shedding.** The gateways were under ten minutes old, so those that had gained devices closed 735 connections a second to [balance](idle-connections.md#a-restarted-gateway) them, and the devices dialed silent gateways.
 In those minutes, load machines with such a gateway had a p99 of about 540 ms, and the others 360. A gateway now sheds nothing while a fifth of its nodes is unreachable.
@@ -34,7 +35,7 @@ Every write needs both remaining replicas, and each node is in a tenth of the sh
 | In a bad one | 51% | 1 | 76 | 98% | 61 |
 
 Avoidance and lag handling had already taken everything from it that can move, so **only a cheaper replica write helps**. The bare probe without a zone had a p99 of 180 to 260 ms in those minutes.
-On quieter hosts the same code had 130 to 155 ms with the zone down, against 119 without a fault. Admission did not limit reconnections: the median gateway's rate stayed at its idle 1,000 a second.
+On quieter hosts the same code had 130 to 155 ms with the zone down, against 119 without a fault.
 
 Deferring a lagging node's removals was rejected on paper. Such a steal lasts a minute, so the cells would reach the disk and the summaries would differ.
 
