@@ -104,3 +104,28 @@ fn new_device_defers_a_forked_stream_that_its_adder_has_pruned_after_a_loss() {
     simulation.assert_progress(&[phone, new_phone]);
     wake_and_converge(&mut simulation);
 }
+
+/// The old phone stores no blob, so it is wiped before it has answered a request.
+#[test]
+fn successor_defers_the_pruned_predecessor_of_a_copy_without_an_answer() {
+    let mut simulation = Simulation::from_seed(2);
+    let [phone, original] = simulation.create_group();
+    send_until_sent(&mut simulation, original, 2);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(original);
+    send_until_sent(&mut simulation, original, 2);
+    simulation.run_until_converged();
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    send_until_sent(&mut simulation, copy, 1);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(phone), 5);
+    simulation.set_presences(&[original, copy], Presence::Asleep);
+
+    let new_phone = simulation.add_dormant_device(phone);
+    simulation.destroy(phone);
+    simulation.set_presence(new_phone, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    simulation.assert_progress(&[new_phone]);
+}

@@ -132,6 +132,16 @@ impl Repair {
                 }
             }
         }
+        // A copy's predecessor ends a gap too. In a forked stream, no later record covers it.
+        for (_, id) in history.iterate_predecessors() {
+            let branch =
+                (history.locate_record(id, database)?).and_then(|id| history.find_branch(id));
+            if branch.is_some_and(|branch| {
+                (branch.base.seq + 1..branch.pruned_seq).contains(&id.position.seq)
+            }) {
+                ids.push(id);
+            }
+        }
         // A status may truncate the list. Without a fork, the highest record covers the others.
         ids.sort_by_key(|id| Reverse(id.position.seq));
         Ok(ids)

@@ -1,0 +1,9 @@
+# 57.6 The simulator's check of dormant members lets a removed device add one
+
+**Found by** `deletion` seed 57300443, which fails with "rejection=Removed".
+
+**Cause.** Read from the trace. A device had claimed the removal of another, and was destroyed before any seal. Such a claim takes effect with the next change, as the convergence check allows. The check of dormant members then chose its target as an adder, and expected a success. The devices behave as specified.
+
+**Fix.** Open. That check should begin only once no claim is unfinished.
+
+**Test.** None, apart from the seed.
