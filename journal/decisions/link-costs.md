@@ -62,7 +62,7 @@ Now both rules use a load that is smoothed over about 0.8 s, and the link thread
 
 **My wrong guess** was that such a thread is only a cost. In that second run it halved the node's rounds, and the median confirm at 40,000 sends/s was 36 ms with it and 42 without. So the threshold
 of the smoothed load is 70%, not 80%. A lower one would buy those 6 ms with a sixth more CPU on the fleet, and would also start threads on three half-idle nodes. From 55%, a saturated node gets its thread
-after 0.4 s instead of 0.3, and from idle after 1 s. The new rule was tested on sequences of samples; its own gain in CPU was not measured.
+after 0.4 s instead of 0.3, and from idle after 1 s. The new rule was tested on sequences of samples; its own gain in CPU was not measured. After a [comparison on 30 machines](../measurements/where-the-time-goes.md#variants), a node with ten or more peers got a threshold of 45%.
 
 ## What remains in the gateway
 

@@ -77,7 +77,7 @@ One short run each at 40,000 sends/s on the same machines. The second build has 
 | The five that lacked it for 16 to 21% | 4.5 to 7.5 | 2.7 to 4.5 | 4.4 to 5.4 | 7.9 to 12.9 | 1.4 to 1.9 | 1.3 to 4.4 |
 
 **What stands in the way.** An undisturbed node's stages add up to 12.5 ms, and the gateway's ticks to 2.4. Two half ticks, 5.4 ms, are the price of one packet per peer and tick. The rest follows the length of a round, and so the CPU per write.
-The hosts' steal adds about 8 ms to the mean. A shorter tick was not compared on these machines: the run with `peer_writes_per_s = 8000` gave no report.
+The hosts' steal adds about 8 ms to the mean. A shorter tick [gained nothing beyond the noise](../measurements/where-the-time-goes.md#variants) on these machines.
 
 `aperture.width = 1` saved another 0.8 packets per send in `dilated-fleet`, at the same latency. It is no default, since each coordinator would see more copies of a blob.
 

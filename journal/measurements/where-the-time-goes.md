@@ -108,3 +108,31 @@ It drained without a violation, and cost 69 core-hours. The probe before the loa
 | down-80k | 62, 72, 80 | 57, 6, 20 | 82, 9, 10, 0 | 47, 31, 31 | 32 | 164725 | 5, 14, 22 |
 | down-recovery | 51, 56, 57 | 43, 9, 14 | 61, 21, 18, 0 | 33, 0, 25 | 32 | 108976 | 5, 18, 33 |
 
+**The nodes hold 80,000 sends/s, also with the zone down.** The groups of 50 are the first to fail: their p99 was 0.3 s at 40,000 and 16 s at 80,000, against 0.1 and 0.3 s for the others.
+
+A write's stages at 40,000 sends/s, as means in ms. The network takes about 2.2 for each of the four hops, and the whole write 34.
+
+| Gateway's tick, twice | A node's input waits for a poll, three times | Request until its packet | Until the commit starts | Commit; of that, fsync | Vote until its packet | Answer until its packet |
+|---|---|---|---|---|---|---|
+| 1.2 | 2.9 | 2.5 | 3.1 | 4.2; 0.4 | 0.7 | 3.9 |
+
+So each stage lasts a round of the node's thread, 1.9 ms, or more. That led to [polls within a tick](../decisions/rounds-within-a-tick.md), and to less work in a round.
+
+## Variants
+
+One run each of 45 s at 40,000 sends/s, in this order on the same machines, for 152 core-hours. *Changed* has the work on the [ticks](../decisions/rounds-within-a-tick.md), [links](../decisions/link-costs.md),
+[store](../decisions/store-costs.md) and [outages](../decisions/zone-outage.md), and the first on the core ("Let a sparse tick last 10 ms on a node with many peers"). Those entries have each change's own gain on one machine.
+
+| Build | Confirm p50, p99, ms | Of the median load machine | Probe | Mean round; quorum, ms | Node's thread, % | Nodes + gateways, µs |
+|---|---|---|---|---|---|---|
+| Changed | 42, 228 | 42, 147 | 21, 123 | 1.1; 22.3 | 53 | 635 + 375 |
+| Before | 43, 172 | 41, 107 | 18, 74 | | 60 | 651 + 379 |
+| Changed, `link_thread_percent = 45` | 37, 248 | 35, 104 | Failed | 0.5; 18.7 | 36 | 698 + 370 |
+| Changed, `peer_writes_per_s = 8000` | Not merged | 38, 108 | 19, 73 | 1.1; 19.8 | 54 | |
+| Changed | 37, 410 | 36, 91 | 17, 100 | 1.2; 19.8 | 56 | 608 + 372 |
+| Changed, with both settings | 37, 148 | 37, 97 | 20, 85 | ; 19.2 | 33 | 726 + 380 |
+
+The hosts change more between two runs than the builds differ, so only the ratio to the probe says anything: 2.4 before, 2.0 and 2.2 for the changed build, 2.0 with the shorter tick, and 1.85 with link threads too.
+In the third run the probes had connected to those of the previous run, which then ended; its bare round trip was that of the second. In the fourth, two of 168 generators enrolled too late, so nothing was checked. The others had no violation.
+
+**Link threads now start at 45% on a node with ten or more peers.** They halve the round, for 10 to 15% more CPU on the nodes, whose other cores were idle. The shorter tick adds packets and shows no gain beside them, so it was not taken.

@@ -121,6 +121,10 @@ impl PeerLinks {
         link.map(|(node_id, _)| *node_id)
     }
 
+    pub fn count_open_links(&self) -> usize {
+        self.open_links.iter().count()
+    }
+
     /// Queues `message`. The protocol tolerates its loss.
     pub fn send_message(&mut self, event_loop: &EventLoop, node_id: NodeId, message: PeerMessage) {
         if let Some(link) = self.open_links.get(&node_id) {

@@ -74,7 +74,8 @@ pub struct NodeConfig {
     /// The most threads for the replication core and the links. It uses up to 3. Default: the CPUs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
-    /// Links move to a further thread while the node's thread uses this share of a CPU. Default: 70.
+    /// Links move to a further thread while the node's thread uses this share of a CPU. Default: 70,
+    /// or 45 with ten or more peers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link_thread_percent: Option<u8>,
     /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to ten

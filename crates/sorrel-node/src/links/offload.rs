@@ -24,11 +24,17 @@ const RETURNED_SHARE: f64 = 0.5;
 
 const DEFAULT_PERCENT: u8 = 70;
 
+/// With this many peers, system calls make a round long before the thread is busy, and a write waits for
+/// about six rounds (`journal/measurements/where-the-time-goes.md`).
+const LARGE_PEER_COUNT: usize = 10;
+const LARGE_CLUSTER_PERCENT: u8 = 45;
+
 const GROUP_COUNT: usize = 2;
 
 /// It measures CPU time. A thread that only waits for a CPU would gain nothing by another thread.
 pub struct OffloadPolicy {
-    threshold: f64,
+    configured_percent: Option<u8>,
+    peer_count: usize,
     max_thread_count: usize,
     thread_count: usize,
     sampled_at: Duration,
@@ -44,13 +50,17 @@ impl OffloadPolicy {
     pub fn new(config: &NodeConfig) -> Self {
         let thread_count = (config.worker_threads).or(std::thread::available_parallelism().ok());
         Self::from_limits(
-            config.link_thread_percent.unwrap_or(DEFAULT_PERCENT),
+            config.link_thread_percent,
             thread_count.map_or(1, usize::from),
         )
     }
 
     pub fn is_sample_due(&self, now: Duration) -> bool {
         now >= self.sampled_at + SAMPLE_INTERVAL
+    }
+
+    pub fn set_peer_count(&mut self, peer_count: usize) {
+        self.peer_count = peer_count;
     }
 
     /// Returns the number of link threads. `node_cpu_time` is the total of the node's thread, and
@@ -68,12 +78,13 @@ impl OffloadPolicy {
         self.smoothed_load += (load - self.smoothed_load) * SMOOTHING_FACTOR;
         self.smoothed_combined_load +=
             (combined_load - self.smoothed_combined_load) * SMOOTHING_FACTOR;
-        let is_busy = load >= self.threshold;
-        let is_quiet = self.smoothed_combined_load < self.threshold * RETURN_FACTOR;
+        let threshold = self.compute_threshold();
+        let is_busy = load >= threshold;
+        let is_quiet = self.smoothed_combined_load < threshold * RETURN_FACTOR;
         self.busy_count = u32::from(is_busy) * self.busy_count.saturating_add(1);
         self.quiet_count = u32::from(is_quiet) * self.quiet_count.saturating_add(1);
         if self.busy_count >= BUSY_SAMPLE_COUNT
-            && self.smoothed_load >= self.threshold
+            && self.smoothed_load >= threshold
             && self.thread_count < self.max_thread_count
         {
             (self.thread_count, self.busy_count) = (self.thread_count + 1, 0);
@@ -83,10 +94,19 @@ impl OffloadPolicy {
         self.thread_count
     }
 
+    fn compute_threshold(&self) -> f64 {
+        let default_percent = match self.peer_count >= LARGE_PEER_COUNT {
+            true => LARGE_CLUSTER_PERCENT,
+            false => DEFAULT_PERCENT,
+        };
+        f64::from(self.configured_percent.unwrap_or(default_percent)) / 100.0
+    }
+
     /// `total_thread_count` includes the node's thread.
-    fn from_limits(threshold_percent: u8, total_thread_count: usize) -> Self {
+    fn from_limits(configured_percent: Option<u8>, total_thread_count: usize) -> Self {
         Self {
-            threshold: f64::from(threshold_percent) / 100.0,
+            configured_percent,
+            peer_count: 0,
             max_thread_count: (total_thread_count - 1).min(GROUP_COUNT),
             thread_count: 0,
             sampled_at: Duration::ZERO,
@@ -122,7 +142,7 @@ mod tests {
 
     /// Each step is a number of samples, their percentages, and the number of link threads after them.
     fn assert_thread_counts(steps: &[(u32, [u32; 2], usize)]) {
-        let mut policy = OffloadPolicy::from_limits(80, 8);
+        let mut policy = OffloadPolicy::from_limits(Some(80), 8);
         for (index, &(sample_count, percents, expected_count)) in steps.iter().enumerate() {
             let thread_count = record_samples(&mut policy, sample_count, percents);
             assert_eq!(thread_count, expected_count, "index={index}");
@@ -157,9 +177,20 @@ mod tests {
     }
 
     #[test]
+    fn default_threshold_is_lower_with_many_peers() {
+        for (configured_percent, peer_count, expected_count) in
+            [(None, 2, 0), (None, 29, 2), (Some(70), 29, 0)]
+        {
+            let mut policy = OffloadPolicy::from_limits(configured_percent, 8);
+            policy.set_peer_count(peer_count);
+            assert_eq!(record_samples(&mut policy, 50, [55, 0]), expected_count);
+        }
+    }
+
+    #[test]
     fn starts_no_more_threads_than_there_are_cpus() {
         for (cpu_count, expected_count) in [(1, 0), (2, 1), (3, 2), (64, 2)] {
-            let mut policy = OffloadPolicy::from_limits(70, cpu_count);
+            let mut policy = OffloadPolicy::from_limits(Some(70), cpu_count);
             assert_eq!(record_samples(&mut policy, 20, [100, 0]), expected_count);
         }
     }
