@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from harness.archives import Archive
 from harness.cluster import Cluster
-from harness.deletions import send_blob
+from harness.deletions import prune_devices, send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
 from harness.processes import SORREL, require
 
@@ -153,3 +153,27 @@ def test_gap_on_another_branch_restores_no_replaced_version(
     archive.run_export(backup)
 
     assert b"version 1" not in decode_blobs(archive.restore_inbox())
+
+
+def test_replacement_without_its_new_blob_hides_no_archived_repetition(root, has_trigger):
+    """The archive has only the repetition of the replaced blob, and the new version is pruned."""
+    cluster = Cluster(root).start_all()
+    (phone, tablet), archive = create_group(cluster, "phone tablet"), Archive(cluster)
+    backup = phone.copy_directory("backup")
+    # This blob makes the backup take a new ID.
+    send_blob(phone, b"earlier")
+    with Session(tablet):
+        backup.receive_synced_inbox()
+    send_blob(backup, b"version 1", "--key=note")
+    archive.run_export(backup)
+    first_id = send_blob(phone, b"version 1", "--key=note")
+    send_blob(phone, b"version 2", f"--replaces={first_id}")
+    if has_trigger:
+        prune_devices([backup, phone, tablet])
+    phone.run_command("delete")
+    backup.receive_synced_inbox()
+
+    archive.run_export(backup)
+
+    expected_blob = b"version 1" if has_trigger else b"version 2"
+    assert sorted(decode_blobs(archive.restore_inbox())) == [b"earlier", expected_blob]
