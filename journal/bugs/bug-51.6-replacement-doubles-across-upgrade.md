@@ -6,10 +6,8 @@
 
 **Cause.** The salt now covers `replaces`.
 
-**Fix.** The old hash does not say what the first blob replaced, and a wrong match is the loss of 30.2. That needs a replaced blob which follows the first one. None does that the backup had before its original sent. So a directory of 0.4.0 that knows of no copy stores its heads at the upgrade. A keyed send that replaces only blobs up to them gets the old salt as an alias, and recipients look up both hashes.
+**Fix.** Open, after a failed attempt. In "Tell the app of a repetition whose first blob is deleted", a backup of 0.4.0 signed the old salt as an alias if all that it replaced preceded the backup. That passed this test, and lost notes ([58.2](bug-58.2-alias-matches-other-replaces.md)), so it is undone.
 
-**Cost.** A signature and 83 bytes for such a send, if it precedes the first drain after the upgrade or the directory has copies. No other send changes.
+The old hash does not say what the first blob replaced. Only its sender's queue does, until a deletion is signed, and that deletion does not name the new blob. So the backup and the members see the same if the original has made this call, or one with other `replaces`. A snapshot that arrives twice is the smaller harm.
 
-**Open.** If the directory was or had a copy under 0.4.0, or a replaced blob has arrived since the upgrade or is from another member with copies, nothing proves that order. The snapshot then arrives twice, which is the smaller harm.
-
-**Test.** `test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup`, whose case "restored twice" is an expected failure, and `test_backup_of_release_0_4_0_returns_to_a_version_of_its_original`.
+**Test.** `test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup`, an expected failure.

@@ -237,41 +237,22 @@ def test_snapshot_that_follows_the_backup_pins_the_edits_of_the_copy(root, has_t
     assert {b"snapshot", b"edit"} <= set(decode_blobs(inbox)), inbox
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "synced first",
-        "sent first",
-        "sent after another blob",
-        pytest.param("restored twice", marks=pytest.mark.known_issue("51.6")),
-    ],
-)
+@pytest.mark.known_issue("51.6")
 def test_keyed_replacement_of_release_0_4_0_is_not_doubled_by_a_backup(
-    root, has_trigger, fourth_release, case
+    root, has_trigger, fourth_release
 ):
     """Bug 51.6."""
     cluster = Cluster(root, program=fourth_release).start_all()
-    phone, laptop = create_group(cluster, "phone laptop")
-    earlier_backup = phone.copy_directory("earlier-backup")
+    phone, laptop = devices = create_group(cluster, "phone laptop")
     first_id = send_blob(phone, b"version 1", "--retain")
-    if case == "restored twice":
-        sync_devices([earlier_backup, laptop], 3)
-        phone = earlier_backup
     backup = phone.copy_directory("backup")
     arguments = ["--retain", "--key=edit-2", f"--replaces={first_id}"]
     send_blob(phone, b"version 2", *arguments)
-    sync_devices([phone, laptop], 2)
+    sync_devices(devices, 2)
     if has_trigger:
         cluster.upgrade_program()
 
-    if case == "sent after another blob":
-        cluster.stop_processes(*cluster.gateways)
-        backup.run_command("send", "--timeout=1s", data=b"message", check=False)
-        backup.run_command("send", "--timeout=1s", *arguments, data=b"version 2", check=False)
-        cluster.start_processes(*cluster.gateways)
-        cluster.wait_until_healthy()
-    elif case != "sent first":
-        sync_devices([backup, laptop], 3)
+    sync_devices([backup, laptop], 3)
     send_blob(backup, b"version 2", *arguments)
 
     inbox = laptop.receive_synced_inbox()
@@ -316,3 +297,26 @@ def test_backup_of_release_0_4_0_repeats_a_replacement_from_after_the_upgrade(ro
     send_blob(backup, b"version 2", *arguments)
 
     assert decode_blobs(laptop.receive_synced_inbox()).count(b"version 2") == 1
+
+
+@pytest.mark.parametrize("is_sent_by_0_4_0", [False, True])
+def test_backup_of_release_0_4_0_repeats_a_deleted_blob_with_other_replaces(
+    root, fourth_release, is_sent_by_0_4_0
+):
+    """Bug 58.2. The key is the hash of the content, which the original has sent without `replaces`."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    first_id = send_blob(phone, b"version 1", "--retain")
+    backup = phone.copy_directory("backup")
+    if not is_sent_by_0_4_0:
+        cluster.upgrade_program()
+    arguments = ["--retain", "--key=hash-of-version-2"]
+    phone.run_command("delete", send_blob(phone, b"version 2", *arguments))
+    if is_sent_by_0_4_0:
+        cluster.upgrade_program()
+    sync_devices([phone, laptop, backup], 3)
+
+    send_blob(backup, b"version 2", *arguments, f"--replaces={first_id}")
+    backup.run_command("delete")
+
+    assert decode_blobs(laptop.receive_synced_inbox()) == [b"version 2"]

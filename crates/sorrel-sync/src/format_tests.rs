@@ -123,7 +123,6 @@ const ALL_SINGLETONS: &[Singleton] = {
         SkippedCopies,
         AdderWait,
         WasCopied,
-        UpgradeHeads,
         UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
@@ -214,7 +213,6 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::UnprovenImport => {
             Fixtures::assert_samples::<Option<completeness::UnprovenImport>>
         }
-        Singleton::UpgradeHeads => Fixtures::assert_samples::<history::UpgradeHeads>,
         Singleton::SkippedCopies => Fixtures::assert_samples::<delivery::outbox::SkippedCopies>,
         Singleton::AdderWait => Fixtures::assert_samples::<Option<device::components::AdderWait>>,
         Singleton::DeletionQueue => {
