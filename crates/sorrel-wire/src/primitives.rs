@@ -19,8 +19,6 @@ pub(crate) use backend::{
     Aes256Gcm, Aes256GcmSiv, Ed25519Key, apply_aes_ctr, compute_hmac_sha256, verify_ed25519,
 };
 pub use backend::{X25519Key, decrypt_aes_block, encrypt_aes_block};
-#[cfg(not(target_family = "wasm"))]
-pub(crate) use native::GmacKey;
 
 use crate::aead::{Nonce, TAG_BYTES};
 

@@ -4,27 +4,31 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-use crate::aead::{NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
+use crate::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use crate::channel::{ChannelSecret, Context, MAX_CONTEXT_BYTES};
 use crate::codec;
-use crate::primitives::GmacKey;
 
-/// A longer plaintext enters its nonce through a GMAC, which is eight times as fast as BLAKE3.
+/// A longer plaintext enters its nonce through an AES-GCM tag, which is five times as fast as BLAKE3.
 const MAX_HASHED_BYTES: usize = 64;
 
 /// The source of the nonces of one link.
 pub struct Sealer {
     rng: StdRng,
     /// It and its output never leave this value, so nobody can choose two plaintexts with one digest.
-    digest_key: GmacKey,
+    digest_key: AeadKey,
+    digest_buffer: Vec<u8>,
 }
 
 impl Sealer {
     /// `seed` must be secret and random.
     pub fn new(seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
-        let digest_key = GmacKey::new(&rng.random());
-        Self { rng, digest_key }
+        let digest_key = AeadKey::new(&rng.random());
+        Self {
+            rng,
+            digest_key,
+            digest_buffer: Vec::new(),
+        }
     }
 
     /// Appends the encoding of the [`Sealed`](crate::channel::Sealed) `payload`, and returns its nonce.
@@ -56,8 +60,13 @@ impl Sealer {
         if plaintext.len() <= MAX_HASHED_BYTES {
             return derive_nonce(random_bytes, associated_data, plaintext);
         }
-        let digest = self.digest_key.compute_digest(plaintext);
-        derive_nonce(random_bytes, associated_data, &digest)
+        // As associated data, ring would hash it one block per call, which takes several times as long.
+        let buffer = &mut self.digest_buffer;
+        buffer.clear();
+        buffer.extend_from_slice(plaintext);
+        buffer.extend([0; TAG_BYTES]);
+        self.digest_key.seal([0; NONCE_BYTES], &[], buffer);
+        derive_nonce(random_bytes, associated_data, &buffer[plaintext.len()..])
     }
 }
 

@@ -3,9 +3,7 @@
 
 use std::sync::LazyLock;
 
-use aws_lc_rs::aead::{
-    AES_256_GCM, AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey,
-};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey};
 use aws_lc_rs::agreement::{self, X25519};
 use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, EncryptionContext, UnboundCipherKey,
@@ -21,9 +19,6 @@ use crate::aead::Nonce;
 pub struct Aes256Gcm(gcm::LessSafeKey);
 
 pub struct Aes256GcmSiv(LessSafeKey);
-
-/// GMAC with a fixed nonce: a universal hash, while the key and all of its digests stay secret.
-pub(crate) struct GmacKey(LessSafeKey);
 
 pub(crate) struct Ed25519Key(Ed25519KeyPair);
 
@@ -78,21 +73,6 @@ impl Cipher for Aes256GcmSiv {
             .0
             .open_in_place(nonce, Aad::from(associated_data), buffer))
         .is_ok()
-    }
-}
-
-/// ring would hash associated data one block per call, which takes several times as long.
-impl GmacKey {
-    pub fn new(key: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, key).expect("AES-256 keys have 32 bytes");
-        Self(LessSafeKey::new(key))
-    }
-
-    pub fn compute_digest(&self, data: &[u8]) -> Tag {
-        let nonce = LibraryNonce::assume_unique_for_key(Nonce::default());
-        let tag = (self.0).seal_in_place_separate_tag(nonce, Aad::from(data), &mut []);
-        (tag.ok().and_then(|tag| tag.as_ref().try_into().ok()))
-            .expect("data is below the length limit of GCM")
     }
 }
 
