@@ -12,9 +12,6 @@ impl<S: Store + 'static> Node<S> {
     /// Overlaps the cache misses of `inputs`, a few dozen that [`Self::handle_input`] gets next.
     pub fn prefetch_inputs(&self, inputs: &[Input]) {
         let subscriptions = &self.components.subscriptions;
-        let get_shard_entry = |update: &Update<'_>| {
-            (self.state.map).get_shard(self.state.get_shard(&update.mailbox_id))
-        };
         for input in inputs {
             if let Input::Peer(_, PeerMessage::Vote { request_id, .. }) = input {
                 self.components.coordinator.prefetch_write(*request_id);
@@ -24,11 +21,15 @@ impl<S: Store + 'static> Node<S> {
         let found_updates = inputs.iter().filter_map(|input| self.find_update(input));
         updates.extend(found_updates.take(updates.capacity()));
         for (update, _) in &updates {
-            prefetch_value(get_shard_entry(update));
+            let shard = self.state.get_shard(&update.mailbox_id);
+            prefetch_value(self.state.map.get_shard(shard));
+            self.state.recent_changes.prefetch_shard(shard);
             subscriptions.prefetch_mailbox(&update.mailbox_id);
         }
         for (update, changes_record) in &updates {
-            prefetch_index(&get_shard_entry(update).replicas, 0);
+            let shard = self.state.get_shard(&update.mailbox_id);
+            prefetch_index(&self.state.map.get_shard(shard).replicas, 0);
+            self.state.recent_changes.prefetch_next_entry(shard);
             self.state.store.prefetch_update(update);
             if *changes_record {
                 self.state.store.prefetch_record(&update.mailbox_id);

@@ -7,8 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use prefetch_index::prefetch_index;
 use sorrel_store::{Digest, MailboxRange, ShardId, Summary};
 use sorrel_wire::MailboxId;
+
+use crate::prefetch::prefetch_value;
 
 /// A change is kept for this long, and at most twice as long. It covers a round trip between regions,
 /// and a tick.
@@ -50,6 +53,20 @@ impl RecentChanges {
             changed_shards: Vec::new(),
             change_count: 0,
             next_expiry_at: Duration::ZERO,
+        }
+    }
+
+    /// Starts loading the queue of `shard` into the CPU's cache.
+    pub fn prefetch_shard(&self, shard: ShardId) {
+        prefetch_value(&self.shard_changes[usize::from(shard.0)]);
+    }
+
+    /// The same for its next entry. It reads the queue, so it should follow [`Self::prefetch_shard`].
+    pub fn prefetch_next_entry(&self, shard: ShardId) {
+        if let Some(newest) = self.shard_changes[usize::from(shard.0)].changes.back() {
+            let entries = std::slice::from_ref(newest);
+            prefetch_index(entries, 1);
+            prefetch_index(entries, 2);
         }
     }
 
