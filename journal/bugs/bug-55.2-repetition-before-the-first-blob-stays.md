@@ -10,4 +10,6 @@
 
 **Cost.** One more lookup for each listed blob. An app that deletes only a `Duplicate` now hides the first blob on every device, where it did so only on some.
 
-**Test.** `test_repetition_before_first_blob.py`, and `repetitions::deletion_of_either_blob_ends_both_also_after_a_prune`.
+**Open.** A deletion lists no alias. So if it lists only a record that has one, a device that has never had that record's bytes keeps the other blob. Only a directory from before 0.4.0 signs aliases, until its first drain.
+
+**Test.** `test_repetition_before_first_blob.py`, whose second test is an expected failure, and `repetitions::deletion_of_either_blob_ends_both_also_after_a_prune`.

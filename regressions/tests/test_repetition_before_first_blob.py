@@ -1,5 +1,6 @@
 """An app that reads after a deletion has arrived gets no repetition of the deleted blob."""
 
+import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
 from harness.devices import Session, create_group, decode_blobs, select_events, sync_devices
@@ -38,3 +39,26 @@ def test_repetition_that_overtakes_the_first_blob_is_not_shown(root, has_trigger
     repetition_ids = [event["id"] for event in select_events(inbox, "duplicate")]
     late_ids = [event["id"] for event in select_events(inbox, "late_duplicate")]
     assert late_ids == (repetition_ids if has_trigger else [])
+
+
+@pytest.mark.known_issue("55.2")
+def test_deletion_of_a_repetition_with_an_alias_ends_the_first_blob(
+    root, has_trigger, third_release
+):
+    """The trigger is that the backup of 0.3.0 sends before its first sync."""
+    cluster = Cluster(root, program=third_release).start_all()
+    phone, tablet = devices = create_group(cluster, "phone tablet")
+    backup = phone.copy_directory("backup")
+    cluster.upgrade_program()
+    sync_devices(devices, 2)
+    send_blob(phone, b"message", "--key=1")
+    if not has_trigger:
+        sync_devices([backup, tablet], 3)
+    repetition_id = send_blob(backup, b"message", "--key=1")
+
+    backup.run_command("delete", repetition_id)
+    sync_devices([backup, phone, tablet], 2)
+    laptop = tablet.add_device("laptop")
+
+    with Session(tablet):
+        assert decode_blobs(laptop.receive_synced_inbox()) == []
