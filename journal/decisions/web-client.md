@@ -19,6 +19,8 @@
 | `opt-level = "s"` | 1.43 MB | 6.9 s |
 | **`"z"`, with the cryptography at 3** | 1.31 MB; 1.36 MB with the later features | 6.4 s |
 
+Later fixes took the module to 1,513,511 bytes, above its limit of 1.5 MB. Without 15 more SQLite features that the client does not use, it has 1,493,417. The date functions stay, since SQLite then needs `strftime`, which the target lacks.
+
 Software AES-GCM is the largest cost, about a quarter. In headless Chromium 156 without a debugger, alternately at a load average of 65 to 110, the same blobs took 12.6, 14.5 and 12.2 s with
 each write passed on, and **8.3, 8.3 and 9.2 s** with adjacent writes merged: 9,000 calls instead of 148,000. The test prints more, since it runs beside others and its driver records every frame.
 
