@@ -24,6 +24,25 @@ Later fixes took the module to 1,513,511 bytes, above its limit of 1.5 MB. Witho
 Software AES-GCM is the largest cost, about a quarter. In headless Chromium 156 without a debugger, alternately at a load average of 65 to 110, the same blobs took 12.6, 14.5 and 12.2 s with
 each write passed on, and **8.3, 8.3 and 9.2 s** with adjacent writes merged: 9,000 calls instead of 148,000. The test prints more, since it runs beside others and its driver records every frame.
 
+### Function order
+
+The module grew to 1,511,811 bytes with gzip, above the test's 1,500,000. A profile by function name showed 647 KB of `alloc::collections` and 402 KB of `core::slice`, among them 56 instances of
+the stable sort. The instances are nearly equal, but most lay too far apart for gzip's 32 KB window. Each row is one run of `wasm-opt` 134 on that module, at a load average of 40 to 600.
+
+| Passes | Bytes | With gzip | Duration |
+|---|---|---|---|
+| None | 4,051,653 | 1,513,794 | 5 s |
+| `-O1`, `-O2`, `-Oz` (by the gzip program) | | 1,502,219, 1,508,742, 1,515,771 | 28, 77, 113 s |
+| Duplicate elimination, and order by call count | 4,015,390 | 1,503,720 | 7 s |
+| Order by name | 4,051,704 | 1,438,554 | 4 s |
+| **Duplicate elimination, and order by name** | 4,024,283 | **1,435,628** | 8 s |
+| The same with `--merge-similar-functions` | 3,983,170 | 1,439,611 | 6 s |
+| `-O1`, and order by name | 3,925,702 | 1,435,074 | 44 s |
+| `-Oz`, and order by name | 3,817,785 | 1,449,487 | 114 s |
+| The same without inlining and merging | 3,857,793 | 1,434,013 | 78 s |
+
+The chosen passes change only function indices, so the same instructions run. They cost a development dependency of 110 MB. **Wrong guess:** that `-Oz` would shrink the download.
+
 ## Wrong guesses
 
 - The first write buffer expected ascending offsets, and gained nothing: SQLite writes a page before its frame header.
