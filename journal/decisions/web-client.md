@@ -43,6 +43,12 @@ the stable sort. The instances are nearly equal, but most lay too far apart for 
 
 The chosen passes change only function indices, so the same instructions run. They cost a development dependency of 110 MB. **Wrong guess:** that `-Oz` would shrink the download.
 
+| Not adopted | Estimated gain with gzip | Reason |
+|---|---|---|
+| Ordering the instances of one name by size | 12 KB, from compressing the reordered bodies without new indices | It needs a tool of our own. |
+| SQLite without API armor, column metadata, the pre-update hook, unlock notify, test controls, authorization, compile option diagnostics, date functions, deserialization, introspection pragmas, the progress callback, tracing and UTF-16 | At most 17 KB, from the object file before linking | With `SQLITE_OMIT_DATETIME_FUNCS` the link fails, since the library's libc lacks `gmtime` and `strftime`. The rest was not linked alone. |
+| Fewer instances of the stable sort | Not built | It changes the device's code, and adjacent instances already compress well. |
+
 ## Wrong guesses
 
 - The first write buffer expected ascending offsets, and gained nothing: SQLite writes a page before its frame header.
