@@ -26,7 +26,7 @@ each write passed on, and **8.3, 8.3 and 9.2 s** with adjacent writes merged: 9,
 
 ### Function order
 
-The module grew to 1,511,811 bytes with gzip, above the test's 1,500,000. A profile by function name showed 647 KB of `alloc::collections` and 402 KB of `core::slice`, among them 56 instances of
+These trials used a module of 1,511,811 bytes with gzip, which still had those SQLite features. A profile by function name showed 647 KB of `alloc::collections` and 402 KB of `core::slice`, among them 56 instances of
 the stable sort. The instances are nearly equal, but most lay too far apart for gzip's 32 KB window. Each row is one run of `wasm-opt` 134 on that module, at a load average of 40 to 600.
 
 | Passes | Bytes | With gzip | Duration |
@@ -42,11 +42,11 @@ the stable sort. The instances are nearly equal, but most lay too far apart for 
 | The same without inlining and merging | 3,857,793 | 1,434,013 | 78 s |
 
 The chosen passes change only function indices, so the same instructions run. They cost a development dependency of 110 MB. **Wrong guess:** that `-Oz` would shrink the download.
+Together with the smaller SQLite, the module has **1,417,700** bytes with gzip.
 
 | Not adopted | Estimated gain with gzip | Reason |
 |---|---|---|
 | Ordering the instances of one name by size | 12 KB, from compressing the reordered bodies without new indices | It needs a tool of our own. |
-| SQLite without API armor, column metadata, the pre-update hook, unlock notify, test controls, authorization, compile option diagnostics, date functions, deserialization, introspection pragmas, the progress callback, tracing and UTF-16 | At most 17 KB, from the object file before linking | With `SQLITE_OMIT_DATETIME_FUNCS` the link fails, since the library's libc lacks `gmtime` and `strftime`. The rest was not linked alone. |
 | Fewer instances of the stable sort | Not built | It changes the device's code, and adjacent instances already compress well. |
 
 ## Wrong guesses
