@@ -99,7 +99,8 @@ class Cluster:
 
     def upgrade_program(self) -> None:
         """Stops all processes and starts them with the current program, which devices then use."""
-        self.stop_processes(*self.nodes, *self.gateways, signal_number=signal.SIGTERM)
+        names = [name for name in (*self.nodes, *self.gateways) if name in self.processes]
+        self.stop_processes(*names, signal_number=signal.SIGTERM)
         self.program = SORREL
         self.start_all()
 

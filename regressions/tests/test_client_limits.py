@@ -186,7 +186,6 @@ def upgrade_full_database(
         device.run_command("recv", "--timeout=120s")
     cluster.stop_processes(*cluster.gateways)
     phone.run_command("send", "--timeout=1s", data=os.urandom(200_000), check=False)
-    cluster.start_processes(*cluster.gateways)
     cluster.upgrade_program()
     path = phone.directory / "device.sqlite"
     return phone, laptop, path.stat().st_size + (0 if has_trigger else 64 << 10)

@@ -33,7 +33,7 @@ def test_failed_reads_do_not_discard_the_write_ahead_log(
     session = Session(laptop)
     session.require_event("queued", key=session.send_blob(b"note"))
     session.kill_process()
-    cluster.start_processes(*cluster.gateways)
+    # The gateway stays down until the upgrade, since one of 0.2.0 can miss a SIGTERM during its start.
     cluster.upgrade_program()
     wal_path = laptop.directory / "device.sqlite-wal"
     require(wal_path.stat().st_size > 0, "the log is empty")

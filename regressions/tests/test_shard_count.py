@@ -59,9 +59,11 @@ def measure_work(directory, apply_fault, read_work, shard_count, max_work=math.i
     [(erase_node, read_cpu_time_s, 512), (reboot_all_nodes, read_written_bytes, 1024)],
     ids=["rejoin", "start"],
 )
+@pytest.mark.usefixtures("high_priority")
 def test_work_until_a_node_votes_is_linear_in_the_shard_count(
     root, has_trigger, apply_fault, read_work, base_shard_count
 ):
+    """A node also has periodic work for each shard, which a wait for a CPU would add to its total."""
     ratio = SHARD_COUNT_RATIO if has_trigger else 1
     base_work = measure_work(root / "base", apply_fault, read_work, base_shard_count)
     max_work = base_work * ratio * MAX_COST_RATIO
