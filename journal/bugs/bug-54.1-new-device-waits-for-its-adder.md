@@ -9,7 +9,7 @@
 **Fix.** The adder puts the digests of its deletions into the reservation of the link code, which precedes the entry. After 2 s without a cell from the adder, the new device reads them, and fetches records from the other members until it has exactly those deletions.
 The entry and the welcome could not carry them: a member of 0.4.0 repeats both byte for byte, and takes another entry for a fork.
 
-The device still waits for its adder if no running member has one of those deletions, if it gets an earlier one of the same author that the adder lacked, if the relay has lost the reservation, or if a rejected addition has made it.
+The device still waits for its adder if no running member has one of those deletions, if it gets an earlier one of the same author that the adder lacked, if the relay has lost the reservation, if a rejected addition has made it, or if the adder has revoked its digests ([64.1](bug-64.1-stale-reservation-discloses-deleted-blob.md)).
 
 **Cost.** The adder reads its deletions once more. A new device with a silent adder reads one slot, and shows its first entry 2 s later.
 

@@ -18,7 +18,8 @@ Chunks = queue.SimpleQueue[tuple[float, bytes]]
 class SlowLink:
     """An HTTP proxy for devices, with a rate and a round trip.
 
-    It ends each connection once that has carried `max_bytes` in one direction.
+    It ends each connection once that has carried `max_bytes` in one direction. It answers only
+    the first `max_connection_count` connections.
     """
 
     def __init__(
@@ -26,8 +27,9 @@ class SlowLink:
         bytes_per_s: float = float("inf"),
         round_trip_s: float = 0,
         max_bytes: float = float("inf"),
+        max_connection_count: int = 2**32,
     ) -> None:
-        self._max_bytes = max_bytes
+        self._max_bytes, self._max_connection_count = max_bytes, max_connection_count
         self._bytes_per_s, self._round_trip_s = bytes_per_s, round_trip_s
         self.uploaded_bytes = 0
         """The bytes that have reached a gateway."""
@@ -36,7 +38,7 @@ class SlowLink:
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def _accept_connections(self) -> None:
-        while True:
+        for _ in range(self._max_connection_count):
             client, _ = self._listener.accept()
             with contextlib.suppress(OSError, IndexError):
                 host, port = client.recv(4096).split()[1].decode().split(":")

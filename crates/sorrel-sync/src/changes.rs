@@ -21,7 +21,9 @@ use crate::base::storage::StorageResult;
 use crate::mailbox::reader::{Reader, Ticket};
 use crate::message::{DeletionDigest, ReservationNote};
 use crate::roster::membership::get_slot_value;
-use crate::roster::{Change, ChangeId, GroupId, LogPosition, Roster, Slot, seal_reservation};
+use crate::roster::{
+    Change, ChangeId, GroupId, LogPosition, Roster, Slot, open_reservation_note, seal_reservation,
+};
 use crate::transport::context::Context;
 use crate::transport::request::Requests;
 
@@ -88,6 +90,8 @@ struct Check {
 enum LinkCodeCheck {
     Unchecked,
     Open(Requests),
+    /// The claim that revokes a note whose digests differ from the current ones.
+    Revoking(Requests),
     Done(ChangeResult),
 }
 
@@ -236,12 +240,16 @@ impl Changes {
         !self.has_imported() && self.stored.queued.front().is_some_and(is_forced_removal)
     }
 
-    /// Returns whether the first queued change is an addition that this process has yet to reserve.
+    /// Returns whether the first queued change is an addition whose reservation this process has yet to check.
     pub fn is_reservation_due(&self) -> bool {
         let is_addition = |queued: &QueuedChange| matches!(queued.change, Change::Add { .. });
         self.stored.queued.front().is_some_and(is_addition)
-            && (self.check.as_ref())
-                .is_some_and(|check| matches!(check.link_code, LinkCodeCheck::Unchecked))
+            && (self.check.as_ref()).is_some_and(|check| {
+                matches!(
+                    check.link_code,
+                    LinkCodeCheck::Unchecked | LinkCodeCheck::Open(_)
+                )
+            })
     }
 
     pub fn is_unforced_leave_next(&self) -> bool {
@@ -432,10 +440,11 @@ impl Changes {
 impl LinkCodeCheck {
     /// Reserves the code for this group, and requires that no member has welcomed its device before. The
     /// reservation tells that device which deletions to await, if this one goes offline before it has pushed them.
+    /// Only the first claim is stored, so its note is revoked before the entry if it differs from `digests`.
     fn poll(
         &mut self,
         public_identity: &PublicIdentity,
-        ids @ (group_id, _): (GroupId, ChangeId),
+        ids @ (group_id, change_id): (GroupId, ChangeId),
         digests: &[DeletionDigest],
         context: &mut Context,
     ) -> Option<ChangeResult> {
@@ -452,9 +461,26 @@ impl LinkCodeCheck {
         }
         if let Self::Open(requests) = self {
             let mut values = requests.poll(context)?.into_iter().map(get_slot_value);
-            let owner_id = values.next().flatten().and_then(|value| slot.open(&value));
+            let reservation = values.next().flatten();
+            let owner_id = reservation.as_ref().and_then(|value| slot.open(value));
             let is_unused = owner_id == Some(group_id) && values.all(|value| value.is_none());
-            *self = Self::Done(is_unused.then_some(()).ok_or(Rejection::LinkCodeUsed));
+            let is_stale = reservation
+                .and_then(|value| open_reservation_note(&value, public_identity, change_id))
+                .and_then(ReservationNote::into_digests)
+                .is_some_and(|noted_digests| noted_digests != digests);
+            *self = if !is_unused {
+                Self::Done(Err(Rejection::LinkCodeUsed))
+            } else if is_stale {
+                let slot = Slot::for_reservation_note(public_identity, change_id);
+                let claim = WriteOperation::ClaimSlot(slot.seal(&()));
+                Self::Revoking(Requests::new(&slot.get_address(), claim))
+            } else {
+                Self::Done(Ok(()))
+            };
+        }
+        if let Self::Revoking(requests) = self {
+            requests.poll(context)?;
+            *self = Self::Done(Ok(()));
         }
         match self {
             Self::Done(result) => Some(result.clone()),

@@ -157,8 +157,9 @@ impl Slot {
         Self(welcome.secret.derive("welcome transitions", &[]))
     }
 
-    /// Returns the key of the note in a reservation slot, which the link code alone must not open.
-    fn for_reservation_note(public_identity: &PublicIdentity, change_id: ChangeId) -> Self {
+    /// Returns the key of the note in a reservation slot, which the link code alone must not open. Any value in
+    /// this slot revokes that note.
+    pub fn for_reservation_note(public_identity: &PublicIdentity, change_id: ChangeId) -> Self {
         Self((public_identity.bootstrap_secret).derive("reservation note", &change_id.0))
     }
 

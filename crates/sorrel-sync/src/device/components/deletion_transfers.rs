@@ -116,12 +116,17 @@ impl Components {
             let public_identity = &self.identities.get_first().public_identity;
             let read = self.reservation_read.get_or_insert_with(|| {
                 let address = Slot::for_reservation(public_identity).get_address();
-                Requests::new(&address, WriteOperation::ReadSlot)
+                let mut requests = Requests::new(&address, WriteOperation::ReadSlot);
+                let revocation = Slot::for_reservation_note(public_identity, wait.change_id);
+                requests.push(&revocation.get_address(), WriteOperation::ReadSlot);
+                requests
             });
             let Some(mut responses) = read.poll(context) else {
                 return Ok(());
             };
+            let is_revoked = responses.pop().and_then(get_slot_value).is_some();
             digests = (responses.pop().and_then(get_slot_value))
+                .filter(|_| !is_revoked)
                 .and_then(|value| open_reservation_note(&value, public_identity, wait.change_id))
                 .and_then(ReservationNote::into_digests);
         }
