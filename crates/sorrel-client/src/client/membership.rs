@@ -1,10 +1,16 @@
 //! The calls of a [`Client`] that change the group, or prepare to give up this device.
 
+use std::time::Duration;
+
 use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode, RejectedChange};
 
 use super::waiting::ConnectionLease;
 use super::{Client, SqliteDevice};
 use crate::ClientError;
+use crate::platform::timeout;
+
+/// Covers the delay of an online member's acknowledgment in a group of up to 6 devices.
+const DELETION_ACK_TIMEOUT: Duration = Duration::from_secs(16);
 
 /// What precedes the request of a roster change.
 #[derive(Clone, Copy)]
@@ -14,6 +20,8 @@ enum Preparation {
     Drain,
     /// Peers can answer too.
     Sync,
+    /// A sync, and the deletion of the blobs that wait as replaced.
+    Departure,
 }
 
 /// A roster change needs the relay, but no other device. Each call connects if the client is
@@ -52,7 +60,8 @@ impl Client {
         .await
     }
 
-    /// Removes this device from its group. It is rejected, and changes nothing, while this device
+    /// Removes this device from its group. If blobs wait as replaced, it first signs their deletion, and waits up to
+    /// 16 s for a member's acknowledgment. It is rejected, and changes nothing else, while this device
     /// has [exclusive](crate::Status::exclusive_count) blobs. It succeeds on a device that is no member
     /// any more, so a call that has timed out can be repeated. Between that check and the relay's answer,
     /// a send fails with [`DeviceError::LeavePending`].
@@ -124,10 +133,13 @@ impl Client {
         self.limit_time(async {
             let sync = match preparation {
                 Preparation::RosterCheck => self.check_roster().await?,
-                Preparation::Drain | Preparation::Sync => self.drain_mailbox().await?,
+                _ => self.drain_mailbox().await?,
             };
-            if let Preparation::Sync = preparation {
+            if let Preparation::Sync | Preparation::Departure = preparation {
                 self.flush_while_peers_answer(&sync).await?;
+            }
+            if let Preparation::Departure = preparation {
+                self.deliver_batched_deletion().await?;
             }
             let change_id = self.call_device(propose).await?;
             // Another process on the directory may finish it, so the stored state decides.
@@ -154,11 +166,27 @@ impl Client {
         .await
     }
 
+    /// Signs the deletion of the blobs that wait as replaced. It is exclusive until a member acknowledges it, so this
+    /// waits up to [`DELETION_ACK_TIMEOUT`].
+    async fn deliver_batched_deletion(&self) -> Result<(), ClientError> {
+        let sign_deletion = |device: &mut SqliteDevice| {
+            let last_blob = device.find_last_own_blob()?;
+            // A device that cannot send gets its result from the leave itself.
+            Ok(device.delete_blobs(&[]).is_ok() && device.find_last_own_blob()? != last_blob)
+        };
+        if !self.call_device(sign_deletion).await? {
+            return Ok(());
+        }
+        let acknowledgment =
+            self.check_after_each_commit(|device| Ok(device.get_status()?.exclusive_count == 0));
+        (timeout(DELETION_ACK_TIMEOUT, acknowledgment).await).unwrap_or(Ok(()))
+    }
+
     async fn leave(&self, is_forced: bool) -> Result<(), ClientError> {
         let preparation = if is_forced {
             Preparation::Drain
         } else {
-            Preparation::Sync
+            Preparation::Departure
         };
         let change = self.change_roster(preparation, move |device| device.leave_group(is_forced));
         match change.await {
