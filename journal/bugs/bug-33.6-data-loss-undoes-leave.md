@@ -12,6 +12,7 @@ The leave is fixed. The backup is open after the erasure of all disks.
 A rollback of its stored roster would have made it a member again in between, which accepts sends. A leaver that never syncs again is a destroyed member, which the others name.
 
 **Cost.** One epoch. Each later sync of that device reads those slots again.
+After a second relay data loss, the leaver forks the log if it syncs before the members: it replays its stored, first `Leave` into the slot of their entry, since it stores nothing of their branch. They report `forked`, as the fault model permits. A model has shown this on real processes, in 3 of 3 runs. If a member syncs first, the group recovers.
 
 **Fix of the backup, in part.** It awaits its original if the relay has a loss notice for the shard of its mailbox. So a founder that was only moved before its first sync, in a shard that has ever lost data, needs one forced removal of its own ID.
 A cluster whose disks are all erased forms again without a notice. The backup then sees the same as a moved directory on a new relay, which must not wait ([20.151](bug-20.151-moved-founder-reports-a-loss.md)). That case needs a relay that knows that it has served before.

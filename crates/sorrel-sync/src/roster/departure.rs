@@ -115,7 +115,9 @@ impl RepeatedLeave {
         ))
     }
 
-    /// The entry is the same each time, so that its claim after a further loss forks nothing.
+    /// The entry is the same each time, so its claim after a further loss does not differ from the members' replay.
+    /// That loss still forks the log if this device syncs first: it then replays its stored, first `Leave` into the
+    /// slot of the members' entry.
     fn build_claim(&self, identity: &Identity) -> Option<Requests> {
         let slot = self.epoch.get_slot(self.attempt);
         let members = Change::Leave.apply(identity.device_id, self.members.clone())?;
