@@ -4,6 +4,6 @@
 
 **Cause.** Read from the trace. A device had claimed the removal of another, and was destroyed before any seal. Such a claim takes effect with the next change, as the convergence check allows. The check of dormant members then chose its target as an adder, and expected a success. The devices behave as specified.
 
-**Fix.** Open. That check should begin only once no claim is unfinished.
+**Fix.** That check is skipped if the removal of a synced device was requested and never rejected. The devices are unchanged.
 
-**Test.** None, apart from the seed.
+**Test.** Both seeds, in `dormant_check_does_not_start_with_an_unfinished_removal`.

@@ -59,6 +59,14 @@ fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {
     }
 }
 
+/// Bug 57.6.
+#[test]
+fn dormant_check_does_not_start_with_an_unfinished_removal() {
+    for seed in [57_300_443, 58_002_061] {
+        run_seeds(seed..seed + 1, Profile::Deletion);
+    }
+}
+
 /// Bug 57.4.
 #[test]
 fn copy_applies_the_deletion_of_a_former_member_before_it_is_synced() {

@@ -292,6 +292,12 @@ impl Oracle {
         })
     }
 
+    /// Returns whether an app has requested the removal of `device`, without a rejection.
+    pub fn has_unrejected_removal(&self, device: DeviceHandle) -> bool {
+        (self.log.iterate_requests(self.get_device_id(device), false))
+            .any(|request| !self.is_rejected(request))
+    }
+
     /// Returns whether every app that has `request` was told that it is rejected.
     fn is_rejected(&self, request: &Request) -> bool {
         let apps = self

@@ -20,6 +20,10 @@ impl Schedule {
     /// has converged afterwards.
     pub(super) fn check_dormant_members(&mut self) -> bool {
         let mut online = self.list_synced_devices();
+        // The claim of a destroyed device takes effect with the next change, and would remove an online member.
+        if (online.iter()).any(|&device| self.simulation.oracle.has_unrejected_removal(device)) {
+            return true;
+        }
         for _ in 0..self.rng.random_range(3..12) {
             let Some(&device) = online.choose(&mut self.rng) else {
                 break;
