@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sorrel_sync::{DeviceId, SyncState};
+use sorrel_sync::{DeviceId, SyncState, WaitCause};
 
+use super::losses::LossReport;
 use super::roster::{Removal, Roster};
 use super::{BlobId, DeviceHandle, Oracle, Violation};
 
@@ -67,10 +68,25 @@ impl Oracle {
             .ok_or(Violation::SentInEndedEpoch { device, blob })
     }
 
-    /// Returns whether `device` has abandoned a member, and says that none of its blobs becomes `sent` meanwhile.
-    pub(super) fn awaits_abandoned_member(&mut self, device: DeviceHandle) -> bool {
-        !self.get_app(device).waived_ids.is_empty()
-            && (self.inspect(device).get_status()).is_ok_and(|status| status.wait_cause.is_some())
+    /// Returns whether `device` may withhold `sent`, and reports a `wait_cause` for that. Its roster must list a member
+    /// that it has abandoned and that is not in `running_ids`. It must have lacked the heads, or the relay must have
+    /// lost data.
+    pub(super) fn awaits_abandoned_member(
+        &mut self,
+        device: DeviceHandle,
+        running_ids: &[DeviceId],
+    ) -> bool {
+        let has_silent_member = (self.list_roster(device).iter())
+            .any(|id| self.get_app(device).waived_ids.contains(id) && !running_ids.contains(id));
+        let has_unsized_report = (self.get_app(device).loss_reports.iter())
+            .any(|report| matches!(report, LossReport::UnknownSize { .. }));
+        let status = self.inspect(device).get_status();
+        has_silent_member
+            && match status.expect("the disk is intact").wait_cause {
+                Some(WaitCause::RelayDataLoss) => self.has_had_wipe || has_unsized_report,
+                Some(WaitCause::History) => has_unsized_report,
+                _ => false,
+            }
     }
 
     /// Returns a device whose welcome, or whose removal, the relay may have lost, and no running member can
@@ -83,12 +99,13 @@ impl Oracle {
         if !self.has_had_wipe {
             return None;
         }
-        let mut known_epochs = BTreeSet::new();
+        let (mut known_epochs, mut running_ids) = (BTreeSet::new(), Vec::new());
         for (device, _) in states
             .iter()
             .filter(|(_, state)| *state != SyncState::Removed)
         {
             known_epochs.extend(self.read_branch(*device).into_keys());
+            running_ids.push(self.get_device_id(*device));
         }
         let (device, _) = states.iter().find(|(device, state)| {
             let device_id = self.get_device_id(*device);
@@ -99,7 +116,7 @@ impl Oracle {
                     .is_some_and(|removal| removal.epoch.as_ref() > known_epochs.last()),
                 SyncState::Synced { .. } => {
                     self.log.rosters.keys().next_back() > known_epochs.last()
-                        && self.awaits_abandoned_member(*device)
+                        && self.awaits_abandoned_member(*device, &running_ids)
                 }
                 _ => false,
             }
