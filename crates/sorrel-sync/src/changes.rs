@@ -108,8 +108,8 @@ pub(crate) struct CustodyFacts {
     pub completeness: Option<ChangeResult>,
     /// The blobs that the group could lose with the device that is to leave or be removed.
     pub exclusive_count: u64,
-    /// This device's deletions, if [`Changes::is_reservation_due`].
-    pub deletion_digests: Vec<DeletionDigest>,
+    /// This device's deletions, if [`Changes::is_reservation_due`] and no records in flight may add to them.
+    pub deletion_digests: Option<Vec<DeletionDigest>>,
 }
 
 impl Changes {
@@ -374,7 +374,12 @@ impl Changes {
                     public_identity, ..
                 } => {
                     let ids = (roster.get_group_id(), queued.id);
-                    (check.link_code).poll(public_identity, ids, &facts.deletion_digests, context)
+                    (check.link_code).poll(
+                        public_identity,
+                        ids,
+                        facts.deletion_digests.as_deref(),
+                        context,
+                    )
                 }
                 Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
                 // A restricted copy has requested it in a full group, and has then joined beside its original.
@@ -445,7 +450,7 @@ impl LinkCodeCheck {
         &mut self,
         public_identity: &PublicIdentity,
         ids @ (group_id, change_id): (GroupId, ChangeId),
-        digests: &[DeletionDigest],
+        digests: Option<&[DeletionDigest]>,
         context: &mut Context,
     ) -> Option<ChangeResult> {
         let slot = Slot::for_reservation(public_identity);
@@ -467,7 +472,7 @@ impl LinkCodeCheck {
             let is_stale = reservation
                 .and_then(|value| open_reservation_note(&value, public_identity, change_id))
                 .and_then(ReservationNote::into_digests)
-                .is_some_and(|noted_digests| noted_digests != digests);
+                .is_some_and(|noted_digests| Some(&*noted_digests) != digests);
             *self = if !is_unused {
                 Self::Done(Err(Rejection::LinkCodeUsed))
             } else if is_stale {
