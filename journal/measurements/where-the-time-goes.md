@@ -126,11 +126,11 @@ One run each of 45 s at 40,000 sends/s, in this order on the same machines, for 
 | Build | Confirm p50, p99, ms | Of the median load machine | Probe | Mean round; quorum, ms | Node's thread, % | Nodes + gateways, µs |
 |---|---|---|---|---|---|---|
 | Changed | 42, 228 | 42, 147 | 21, 123 | 1.1; 22.3 | 53 | 635 + 375 |
-| Before | 43, 172 | 41, 107 | 18, 74 | | 60 | 651 + 379 |
+| Before | 43, 172 | 41, 107 | 18, 74 | 1.4; 19.5 | 60 | 651 + 379 |
 | Changed, `link_thread_percent = 45` | 37, 248 | 35, 104 | Failed | 0.5; 18.7 | 36 | 698 + 370 |
 | Changed, `peer_writes_per_s = 8000` | Not merged | 38, 108 | 19, 73 | 1.1; 19.8 | 54 | |
 | Changed | 37, 410 | 36, 91 | 17, 100 | 1.2; 19.8 | 56 | 608 + 372 |
-| Changed, with both settings | 37, 148 | 37, 97 | 20, 85 | ; 19.2 | 33 | 726 + 380 |
+| Changed, with both settings | 37, 148 | 37, 97 | 20, 85 | 0.5; 19.2 | 33 | 726 + 380 |
 
 The hosts change more between two runs than the builds differ, so only the ratio to the probe says anything: 2.4 before, 2.0 and 2.2 for the changed build, 2.0 with the shorter tick, and 1.85 with link threads too.
 In the third run the probes had connected to those of the previous run, which then ended; its bare round trip was that of the second. In the fourth, two of 168 generators enrolled too late, so nothing was checked. The others had no violation.
