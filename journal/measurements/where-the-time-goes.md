@@ -136,3 +136,7 @@ The hosts change more between two runs than the builds differ, so only the ratio
 In the third run the probes had connected to those of the previous run, which then ended; its bare round trip was that of the second. In the fourth, two of 168 generators enrolled too late, so nothing was checked. The others had no violation.
 
 **Link threads now start at 45% on a node with ten or more peers.** They halve the round, for 10 to 15% more CPU on the nodes, whose other cores were idle. The shorter tick adds packets and shows no gain beside them, so it was not taken.
+
+## After
+
+The same questions for the last build, which first alternates with 0.4.0 on the same machines.
