@@ -228,8 +228,8 @@ async fn confirms_short_writes_ahead_of_greedy_connections() {
 
 #[tokio::test]
 async fn sheds_no_connection_while_a_fifth_of_the_nodes_is_unreachable() {
-    for (paused_count, is_closed) in [(1, true), (2, false)] {
-        let mut harness = VirtualRouter::start(&[0; 10]).await;
+    for (node_count, paused_count, is_closed) in [(3, 1, true), (10, 1, true), (10, 2, false)] {
+        let mut harness = VirtualRouter::start(&vec![0; node_count]).await;
         let id = harness.connect();
         (0..paused_count).for_each(|index| harness.pause_node(index, Duration::from_secs(60)));
         harness.run_ticks(1_200);
