@@ -408,7 +408,7 @@ def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
 
     cluster.upgrade_program()
 
-    assert_complete_or_told(backup if has_trigger else phone, NOTES)
+    assert_complete_or_told(backup if has_trigger else phone, NOTES, omits_snapshot_report=True)
 
 
 def create_group_with_headers(root, releases, variant, has_headers):
