@@ -1,6 +1,6 @@
 # 57.4 A restored device is `synced` just before it applies a `sent` deletion
 
-**Found by** `deletion` seed 57200629, by the rule "premature synced".
+**Found by** `deletion` seed 57200629, by the rule "premature synced". `notes` seed 58002323 has the same cause: on 58cb4bb0 it fails, and passes with this fix alone.
 
 **Symptom.** No member with the heads was left. The copy reported `synced`, and applied a former member's deletion only in its next commit. An app that exits then keeps the deleted blob until its next sync.
 

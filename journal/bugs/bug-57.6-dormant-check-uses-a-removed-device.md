@@ -1,6 +1,6 @@
 # 57.6 The simulator's check of dormant members lets a removed device add one
 
-**Found by** `deletion` seed 57300443, which fails with "rejection=Removed". Seed 58002061, a "stalled member" that is removed, has the same pattern.
+**Found by** `deletion` seed 57300443, which fails with "rejection=Removed". Seeds 58002061 and 58003104, each a "stalled member" that is removed, have the same pattern.
 
 **Cause.** Read from the trace. A device had claimed the removal of another, and was destroyed before any seal. Such a claim takes effect with the next change, as the convergence check allows. The check of dormant members then chose its target as an adder, and expected a success. The devices behave as specified.
 

@@ -324,3 +324,37 @@ fn forked_stream_has_one_loss_report_per_number() {
     lost_seqs.sort();
     assert_eq!(lost_seqs, [2, 3, 4]);
 }
+
+/// Bug 65.1. The copy signs numbers 1 and 2 again, and defers 3 to 6 of its original. The deletion of 6 reveals
+/// the missing record 5 inside that gap, whose loss is reported before the rest.
+#[test]
+fn reports_a_lost_branch_whose_deferred_end_is_reported_first() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, peer] = simulation.create_group();
+    let backup = simulation.take_closed_backup(original);
+    let blobs = send_until_sent(&mut simulation, original, 6);
+    simulation.run_until_converged();
+    for device in [original, peer] {
+        assert_eq!(simulation.prune(device), 6);
+    }
+    simulation.set_presence(peer, Presence::Asleep);
+    let copy = simulation.restore_backup(&backup);
+    simulation.send_blob(copy, b"first");
+    simulation.send_blob(copy, b"second");
+    simulation.run_for(MINUTE);
+    send_until_sent(&mut simulation, original, 1);
+    simulation.run_for(MINUTE);
+    assert_eq!(
+        describe_inbox(&mut simulation, copy),
+        "deferred 3-6, blob 7"
+    );
+
+    simulation.set_presence(copy, Presence::Asleep);
+    simulation.delete_blobs(original, &blobs[5..]);
+    simulation.run_for(MINUTE);
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(simulation.list_lost_blobs(copy), blobs[..5]);
+    let inbox = describe_inbox(&mut simulation, copy);
+    assert!(inbox.contains("lost 5-5, ForkedSender"), "{inbox}");
+}
