@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** None, apart from the seed.
+**Test.** `deleted_blob_below_a_lost_one_is_not_reported_as_lost`, an expected failure with that seed.
