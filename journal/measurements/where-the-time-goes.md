@@ -139,4 +139,76 @@ In the third run the probes had connected to those of the previous run, which th
 
 ## After
 
-The same questions for the last build, which first alternates with 0.4.0 on the same machines.
+The same questions for "Note a second seed of the dormant check's defect". These machines had older CPUs, without AVX-512, so the figures do not compare with those above.
+
+### Against 0.4.0
+
+45 s at 40,000 sends/s, alternating in this order on the same machines, all drained and without a violation. The last row is the first 40 s at that rate of the long run below.
+
+| Build | Confirm p50, p99, ms | Of the median load machine | Bare round trip p50, p99 | Probe | Node's thread, %: median, most | Nodes + gateways, µs; disk, KB |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 418, 3,375 | 457, 2,753 | 8.5, 137 | 34, 296 | 88, 92 | 742 + 464; 60 |
+| Now | 63, 204 | 60, 144 | 9.7, 56 | Failed | 33, 41 | 743 + 402; 59 |
+| 0.4.0 | 123, 1,057 | 114, 860 | 9.9, 98 | Failed | 78, 85 | 664 + 418; 59 |
+| Now | 55, 195 | 54, 122 | 9.0, 53 | Failed | 35, 43 | 730 + 392; 59 |
+| 0.4.0 | 83, 700 | 81, 680 | 6.5, 51 | Failed | 75, 81 | 651 + 410; 58 |
+| Now | 43, 283 | 42, 205 | 6.2, 57 | 22, 123 | 36, 40 | 694 + 388; 57 |
+
+**The median is about half of 0.4.0's, and the p99 a fifth to two fifths, at the same CPU per send.** The first pair shows more, since 0.4.0's only thread was saturated. Link threads, which came before the changes here, are probably most of that gain.
+The probes that failed had started seconds after the previous run's end. They do not reconnect, and probably reached its probes. Collect every machine before the next start.
+
+### The outage
+
+`workloads/zone-outage.toml` drained without a violation. The probe before the load took 7 ms, and 29 at p99.
+
+| Phase | Confirmed/s | Confirm p50, p99; delivery p99, ms | Probe p50, p99, ms | Without a zone | Round trip p50, p99, ms | Fsync p50, p99, ms | Nodes + gateways, µs; disk, KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| steady-1 | 39784 | 43, 283; 213 | 22, 123 | 33, 322 | 6.2, 56.6 | 0.8, 18.0 | 694 + 388; 57 |
+| steady-2 | 39997 | 40, 115; 92 | 20, 67 | 28, 191 | 5.8, 33.5 | 0.7, 10.4 | 695 + 380; 69 |
+| zone-fails | 39858 | 100, 2589; 15335 | 18, 92 | 32, 300 | 4.8, 41.5 | 0.6, 10.8 | 667 + 459; 53 |
+| zone-down-1 | 40041 | 51, 594; 332 | 16, 70 | 23, 221 | 4.6, 30.2 | 0.7, 8.3 | 574 + 376; 52 |
+| zone-down-2 | 40030 | 52, 225; 182 | 17, 67 | 23, 96 | 5.2, 35.3 | 0.7, 10.8 | 587 + 382; 56 |
+| zone-returns | 39901 | 55, 299; 281 | 23, 94 | 29, 146 | 6.2, 48.2 | 0.8, 15.2 | 1018 + 452; 118 |
+| catch-up | 39999 | 50, 140; 109 | 24, 73 | 30, 140 | 6.3, 38.0 | 0.8, 11.8 | 917 + 410; 114 |
+| 60k | 59401 | 68, 244; 239 | 29, 93 | 37, 127 | 8.2, 48.5 | 0.9, 12.1 | 655 + 322; 84 |
+| 80k | 79707 | 126, 479; 510 | 54, 156 | 69, 204 | 13.2, 80.8 | 0.9, 15.8 | 591 + 293; 79 |
+| 100k | 89201 | 668, 13959; 14615 | 131, 460 | 168, 698 | 19.0, 183.5 | 1.3, 19.0 | 646 + 333; 81 |
+
+| Phase | Confirm p50 of the load machines, ms: median, 90%, last | Their p99 | Median busy, % | The last: busy, steal, %; p99 of generator lag; of the probe, ms |
+| --- | --- | --- | --- | --- |
+| steady-1 | 42, 53, 148 | 205, 238, 1221 | 52 | 90, 49; 315; 237 |
+| steady-2 | 40, 46, 74 | 93, 106, 371 | 53 | 85, 37; 74; 163 |
+| zone-fails | 97, 115, 164 | 1933, 6685, 7307 | 46 | 42, 0; 1; 270 |
+| zone-down-1 | 51, 58, 68 | 557, 709, 778 | 51 | 62, 20; 141; 282 |
+| zone-down-2 | 51, 57, 109 | 150, 177, 856 | 55 | 80, 42; 207; 180 |
+| zone-returns | 54, 66, 136 | 147, 211, 1253 | 62 | 79, 40; 393; 214 |
+| catch-up | 50, 61, 63 | 125, 181, 242 | 57 | 74, 20; 30; 90 |
+| 60k | 67, 80, 129 | 151, 208, 582 | 67 | 93, 45; 214; 127 |
+| 80k | 115, 172, 236 | 301, 623, 877 | 79 | 96, 23; 315; 168 |
+| 100k | 676, 795, 885 | 12321, 17695, 19005 | 92 | 90, 19; 211; 429 |
+
+| Phase | Node's thread, % of a CPU: median, 90%, most | User, kernel, run queue | In a round, waiting for the tick, for the disk, for input | Gateway links, peer links, store | Disk busy, % | Segments/s | Steal, %: median, 90%, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| steady-1 | 36, 39, 40 | 27, 8, 9 | 37, 36, 24, 2 | 32, 8, 14 | 25 | 95175 | 7, 41, 57 |
+| steady-2 | 34, 39, 41 | 28, 8, 9 | 38, 36, 24, 2 | 29, 11, 17 | 27 | 94871 | 7, 36, 47 |
+| zone-fails | 42, 45, 48 | 34, 7, 14 | 53, 26, 18, 2 | 54, 24, 21 | 32 | 103156 | 1, 31, 44 |
+| zone-down-1 | 39, 42, 44 | 33, 5, 12 | 47, 34, 22, 2 | 37, 23, 20 | 28 | 105768 | 2, 23, 36 |
+| zone-down-2 | 39, 44, 45 | 33, 5, 13 | 47, 29, 24, 2 | 34, 23, 22 | 33 | 90607 | 5, 19, 20 |
+| zone-returns | 51, 58, 68 | 40, 10, 14 | 62, 20, 13, 2 | 27, 27, 24 | 39 | 87315 | 10, 21, 30 |
+| catch-up | 41, 50, 61 | 33, 8, 12 | 50, 27, 17, 2 | 28, 26, 25 | 33 | 96632 | 9, 26, 37 |
+| 60k | 41, 47, 55 | 36, 6, 13 | 50, 26, 19, 3 | 33, 28, 28 | 33 | 120644 | 7, 27, 29 |
+| 80k | 53, 60, 63 | 47, 6, 17 | 68, 15, 13, 3 | 43, 33, 33 | 36 | 151833 | 7, 31, 46 |
+| 100k | 67, 74, 77 | 59, 8, 18 | 88, 5, 5, 1 | 54, 39, 40 | 51 | 160826 | 13, 34, 39 |
+
+| Phase | Half of the machines had finished, s | 90% | The last |
+|---|---|---|---|
+| The returning zone's ten nodes catch up, partly during the ramp | 133 | 198 | 268 |
+| The drain | 67 | 72 | 73 |
+
+A write's stages in `steady-2`, as means in ms. The network takes about 2.9 for each of the four hops, and the whole write 33.
+
+| Gateway's tick, twice | A node's input waits for a poll, three times | Request until its packet | Until the commit starts | Commit; of that, fsync | Vote until its packet | Answer until its packet |
+|---|---|---|---|---|---|---|
+| 1.2 | 1.6 | 2.3 | 2.6 | 3.7; 0.5 | 0.6 | 0.7 |
+
+The last load machine was again one whose host stole 20 to 49%, except in `zone-fails`, where it was neither busy nor starved.
