@@ -212,3 +212,57 @@ A write's stages in `steady-2`, as means in ms. The network takes about 2.9 for 
 | 1.2 | 1.6 | 2.3 | 2.6 | 3.7; 0.5 | 0.6 | 0.7 |
 
 The last load machine was again one whose host stole 20 to 49%, except in `zone-fails`, where it was neither busy nor starved.
+
+### The limits
+
+`workloads/limits.toml` on further machines, whose hosts stole about twice as much as in the run before the changes. It drained without a violation. The probe before the load took 11 ms, and 43 at p99.
+A first attempt gave nothing, because I had scheduled its start before most generators had enrolled. All runs of this entry cost 722 core-hours.
+
+| Phase | Confirmed/s | Confirm p50, p99; delivery p99, ms | Probe p50, p99, ms | Without a zone | Round trip p50, p99, ms | Fsync p50, p99, ms | Nodes + gateways, µs; disk, KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40k | 39779 | 57, 198; 174 | 29, 121 | 48, 204 | 7.1, 64.4 | 0.8, 17.9 | 790 + 407; 72 |
+| 60k | 59175 | 90, 408; 367 | 40, 151 | 65, 274 | 9.0, 76.9 | 0.9, 21.7 | 684 + 328; 81 |
+| 80k | 79049 | 169, 3523; 2687 | 64, 197 | 92, 1344 | 9.5, 92.9 | 0.8, 18.2 | 640 + 292; 83 |
+| recovery | 42407 | 58, 836; 725 | 31, 116 | 46, 178 | 6.9, 55.4 | 0.8, 19.3 | 837 + 402; 105 |
+| down-40k | 39838 | 120, 3604; 15204 | 20, 79 | 36, 156 | 5.2, 44.8 | 0.7, 14.5 | 730 + 477; 69 |
+| down-50k | 49778 | 111, 836; 729 | 22, 92 | 39, 150 | 5.9, 52.5 | 0.7, 14.8 | 579 + 356; 62 |
+| down-60k | 58948 | 223, 1647; 1737 | 29, 124 | 51, 173 | 6.8, 66.4 | 0.7, 14.9 | 558 + 335; 60 |
+| down-80k | 70943 | 643, 26345; 23724 | 30, 142 | 56, 258 | 6.6, 69.1 | 0.7, 15.0 | 535 + 314; 60 |
+| down-recovery | 46949 | 131, 14025; 13304 | 23, 102 | 39, 150 | 5.6, 52.4 | 0.7, 15.1 | 619 + 372; 73 |
+
+| Phase | Node's thread, % of a CPU: median, 90%, most | User, kernel, run queue | In a round, waiting for the tick, for the disk, for input | Gateway links, peer links, store | Disk busy, % | Segments/s | Steal, %: median, 90%, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40k | 34, 36, 39 | 27, 5, 12 | 41, 32, 22, 2 | 37, 24, 16 | 24 | 118830 | 11, 54, 63 |
+| 60k | 43, 48, 51 | 37, 5, 16 | 57, 23, 16, 2 | 42, 32, 25 | 29 | 137420 | 12, 48, 60 |
+| 80k | 56, 63, 75 | 49, 7, 18 | 76, 12, 10, 1 | 48, 39, 32 | 35 | 164190 | 9, 39, 55 |
+| recovery | 36, 40, 61 | 30, 5, 12 | 44, 31, 19, 2 | 32, 26, 24 | 29 | 112518 | 10, 50, 64 |
+| down-40k | 48, 52, 59 | 42, 6, 16 | 61, 21, 15, 1 | 53, 25, 25 | 29 | 116973 | 7, 38, 55 |
+| down-50k | 51, 56, 63 | 45, 6, 17 | 65, 17, 15, 2 | 45, 26, 25 | 31 | 120713 | 7, 30, 57 |
+| down-60k | 59, 64, 68 | 53, 6, 18 | 77, 10, 10, 1 | 55, 31, 29 | 33 | 133465 | 6, 36, 52 |
+| down-80k | 67, 73, 80 | 61, 7, 18 | 89, 6, 6, 1 | 61, 33, 33 | 41 | 144248 | 8, 31, 52 |
+| down-recovery | 47, 56, 60 | 42, 6, 16 | 61, 22, 16, 1 | 43, 26, 28 | 36 | 125490 | 9, 32, 53 |
+
+**These machines held 80,000 sends/s without a fault, at a p99 of 3.5 s, but only 60,000 with the zone down.** That is less than the earlier build held on quieter hosts. The median's ratio to the probe is no worse up to 50,000:
+2.0 against 2.6 without a fault, and 2.8 against 3.2 with the zone down. At 60,000 with the zone down it is 4.4 against 3.5. No run has both builds on the same machines at these rates, so a regression there is not ruled out.
+The groups of 50 had a p99 of 0.4 s at 40,000 and 13 s at 80,000, so the bulk window's higher floor shows no gain.
+
+## The goals, and what stands in the way
+
+| Goal at 40,000 sends/s | Before | After | |
+|---|---|---|---|
+| Median within twice the probe's | 2.2 to 2.6 times | 2.0 times | Just met. It is 6 times the probe of the idle machines. |
+| p99 within twice the probe's | 2.3 to 3.6 | 1.6 to 2.3 | Met in two of three steady phases. The probe's own p99 was never under 25 ms, so 50 ms is out of reach here. |
+| A zone down for five minutes: the whole rate | Held | Held | Met |
+| Its p99 within twice that without a fault | 733 against 399 ms in the last three minutes | 225 against 115 | Just met there, and **missed** in the first two: 2,589 and 594 ms |
+| No thread above 70% | 63% | 60%, a link thread in the first 30 s; 68% in the catch-up | Met, as means over a phase |
+| Caught up within five minutes | 150 s | 268 s | Met, and slower: repair is now paced |
+| 80,000 sends/s | Held for 30 s | Held for 30 s | Met without a fault, at a p99 of 0.5 to 3.5 s |
+
+- **The network, and what we send over it.** Our load triples the probe, from 7 to 20 ms. By calculation a send puts about 50 KB on the wire, in padded cells to three replicas, and the tunnel's cost follows packets and bytes.
+- **One packet per peer and tick.** Waiting for that packet and for the commit is 4.9 ms of a write. A shorter tick bought the same delay back in the network.
+- **Starved machines.** With a zone down, a write needs both other replicas, so one machine that loses half its time delays a tenth of the shards. The probe's p99 rises the same way, from 67 to between 96 and 221 ms.
+- **The first seconds of an outage.** An idle device notices a silent gateway only with its next ping, after up to 20 s, which is the delivery p99. The first 5 s had a p99 confirm of 6.8 s, against 5.3 before, although devices now leave a silent gateway earlier.
+  In those 30 s the nodes failed 540 writes a second and the gateways rejected 750 connections a second, against 3 and 140 before. The CPUs were slower, but the earlier handshakes may add to it. That was not traced.
+
+**Wrong guesses.** That fewer instructions would show at full size: the CPU per send is unchanged, since [the core is under a fifth of it](../decisions/core-representation.md) and link threads took the rest of the gain.
+And that single runs could rank variants on these hosts.
