@@ -7,6 +7,8 @@ is each returning device synced within 30 s at p99, and do live sends keep a p99
 
 `workloads/scale.toml` returns all 3.7 million online devices in five minutes, where the brief has 2 million. An hour of traffic is taken at the day's mean, 4,630 sends/s, or 16.7 million blobs.
 
+The runs below used that file as of 828fdbcb, with a peak of 120 s, no ramp, and `interrupted_share = 0.1` instead of 0.85. That was easier than the file of 0.4.0, so the tree has those three back. Nobody has run that version at full size.
+
 **One machine** ran 1/250 of it on four nodes, drained and without a violation. From the interruption to the end of the drain the devices uploaded 1,129 MB, and 1,131 MB with `--skip-outages`.
 That ratio of 1.0 is a count, and needs no more machines. The rest does: the connections alone need 160 GB and 190 processes' file descriptors.
 
