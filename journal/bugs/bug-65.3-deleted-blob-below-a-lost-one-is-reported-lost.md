@@ -1,11 +1,13 @@
 # 65.3 A deleted blob below a lost one is reported as lost
 
-**Found by** `notes` seed 65000100, by the rule "empty loss". It also fails on 58cb4bb0.
+**Found by** a model that ran `notes` seed 65000100, which failed with "empty loss".
 
 **Symptom.** A new device defers numbers 1 to 9 of an author with copies. It reads `Lost` for 2, and later for 1, although it stores a deletion of 1. The report is superfluous, and hides no blob.
 
-**Cause.** Read from the trace and the code, and not confirmed. `fill_erased_gaps` builds stubs only from the end of a gap, and that end, 2, is lost. `report_deferred_losses` then names the remaining numbers without consulting the deletions.
+**Cause.** Stubs are built only from the end of a gap, so each report relied on its end to name a missing blob. In a stream with copies, a lost end has its own report, and `report_deferred_losses` named the numbers below it later.
 
-**Fix.** Open.
+**Fix.** Before that report, a range of numbers without an end gets the stubs and deletions that continue applied records. A stub whose parent is missing is not built, because its gap could wait for a dormant member. That parent is on another branch, so a blob is lost there.
 
-**Test.** `deleted_blob_below_a_lost_one_is_not_reported_as_lost`, an expected failure with that seed.
+**Cost.** Two range scans for each such range, once.
+
+**Test.** `deleted_blob_below_a_lost_one_is_not_reported_as_lost` in the simulator's tests.

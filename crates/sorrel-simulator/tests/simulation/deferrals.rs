@@ -4,7 +4,7 @@ use sorrel_simulator::device::{DAY, DeviceHandle, MINUTE, Presence, Simulation};
 use sorrel_sync::{InboxContent, Rejection, SyncState};
 
 use crate::skips::create_pruned_history;
-use crate::{send_until_sent, wake_and_converge};
+use crate::{send_until_sent, wait_until_synced, wake_and_converge};
 
 /// Returns the kind and the numbers of each stored entry of `device`.
 pub fn describe_inbox(simulation: &mut Simulation, device: DeviceHandle) -> String {
@@ -357,4 +357,31 @@ fn reports_a_lost_branch_whose_deferred_end_is_reported_first() {
     assert_eq!(simulation.list_lost_blobs(copy), blobs[..5]);
     let inbox = describe_inbox(&mut simulation, copy);
     assert!(inbox.contains("lost 5-5, ForkedSender"), "{inbox}");
+}
+
+/// The author has a copy, so the loss of its second blob is reported before the rest of the deferred range.
+#[test]
+fn deleted_blob_below_a_lost_one_is_not_reported_as_lost() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder] = simulation.create_group();
+    let backup = simulation.take_closed_backup(author);
+    let pruned = send_until_sent(&mut simulation, author, 2);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    for device in [author, holder, copy] {
+        assert_eq!(simulation.prune(device), 2);
+    }
+    send_until_sent(&mut simulation, author, 2);
+    simulation.delete_blobs(author, &pruned[..1]);
+    simulation.run_until_converged();
+    for device in [author, copy] {
+        assert_eq!(simulation.prune(device), 2);
+    }
+    simulation.set_presence(holder, Presence::Asleep);
+    let new_device = simulation.add_device(author);
+    wait_until_synced(&mut simulation, new_device);
+
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(simulation.list_lost_blobs(new_device), pruned[1..]);
 }

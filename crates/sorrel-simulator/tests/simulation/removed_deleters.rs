@@ -261,6 +261,34 @@ fn deletion_of_a_restored_author_delays_only_a_repetition() {
     }
 }
 
+/// The repetition waits for the first deletion, so the gap of the second is not the only obstacle of the last blob.
+#[test]
+fn defers_no_ordinary_blob_between_a_repetition_and_a_deletion() {
+    let (mut simulation, [original, tablet, laptop], blobs) = create_family(6);
+    let backup = simulation.take_closed_backup(original);
+    send_until_sent(&mut simulation, original, 1);
+    let phone = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    simulation.set_presences(&[tablet, laptop], Presence::Asleep);
+    let draft = simulation.send_blob(original, b"draft");
+    simulation.run_for(MINUTE);
+    simulation.delete_blobs(phone, &[draft]);
+    let later = send_until_sent(&mut simulation, phone, 1);
+    simulation.try_repeat_blob(phone, b"draft").unwrap();
+    let mut delayed = send_until_sent(&mut simulation, phone, 1);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    delayed.extend(send_until_sent(&mut simulation, phone, 1));
+    simulation.set_presence(original, Presence::Asleep);
+    simulation.wipe_relay();
+
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(10 * MINUTE);
+
+    assert_eq!(simulation.list_inbox(tablet).last(), later.last());
+    wake_and_converge(&mut simulation);
+    assert!(simulation.list_shown_blobs(tablet).ends_with(&delayed));
+}
+
 #[test]
 fn rejects_the_addition_of_a_member_with_the_other_right() {
     for first_right in [false, true] {

@@ -59,29 +59,6 @@ fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {
     }
 }
 
-/// Bug 64.4, which is open. Any change of the device's schedule can make this seed pass.
-#[test]
-#[should_panic(expected = "forbidden deferral")]
-fn restored_device_defers_only_quarantined_records_after_a_relay_loss() {
-    run_notes_schedule(64_100_064);
-}
-
-/// Bug 65.3, which is open. Any change of the device's schedule can make this seed pass.
-#[test]
-#[should_panic(expected = "empty loss")]
-fn deleted_blob_below_a_lost_one_is_not_reported_as_lost() {
-    run_notes_schedule(65_000_100);
-}
-
-fn run_notes_schedule(seed: u64) {
-    run_schedule(ScheduleOptions {
-        seed,
-        profile: Profile::Notes,
-        cluster: None,
-        is_tracing: false,
-    });
-}
-
 /// Bug 57.6.
 #[test]
 fn dormant_check_does_not_start_with_an_unfinished_removal() {

@@ -5,6 +5,7 @@
 //! names that part's last record in its answer, so the blobs are lost once every member lacks every end.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId};
 use crate::base::storage::StorageResult;
 use crate::roster::Roster;
+use crate::transport::context::Context;
 
 /// The deferred blobs of one author.
 #[derive(Default, Serialize, Deserialize)]
@@ -91,12 +93,18 @@ impl History {
         &mut self,
         is_lacked: impl Fn(RecordId) -> bool,
         roster: &Roster,
-        database: &mut Database,
+        context: &mut Context,
     ) -> StorageResult {
         let lost = self.deferrals.iter().filter(|&(&author, deferral)| {
             (deferral.gaps.keys()).all(|&position| is_lacked(RecordId { author, position }))
         });
         for sender in Vec::from_iter(lost.map(|(&author, _)| author)) {
+            // Each report must name a missing blob. An end is one, but its number can be reported or applied already.
+            let ranges = (self.deferrals.get(&sender)).map(Deferral::list_ranges_without_end);
+            for seqs in ranges.unwrap_or_default() {
+                self.apply_described_records(sender, seqs, roster, context)?;
+            }
+            let database = &mut context.database;
             let Deferral { gaps, mut seqs } = self.deferrals.remove(&sender).unwrap_or_default();
             let applied_seqs = list_applied_seqs(&self.streams[&sender]);
             for (end, DeferredGap { first_seq, .. }) in gaps {
@@ -188,6 +196,12 @@ impl History {
 }
 
 impl Deferral {
+    fn list_ranges_without_end(&self) -> Vec<RangeInclusive<u64>> {
+        let has_end =
+            |seqs: &RangeInclusive<u64>| self.gaps.keys().any(|end| end.seq == *seqs.end());
+        Vec::from_iter(self.seqs.iter().filter(|seqs| !has_end(seqs)).cloned())
+    }
+
     /// An end is missing even if a record of another branch has arrived with its number.
     fn list_missing_seqs(&self) -> SeqSet {
         &self.seqs | &SeqSet::from_iter(self.gaps.keys().map(|end| end.seq..=end.seq))

@@ -19,7 +19,7 @@ impl Repair {
         context: &mut Context,
     ) -> StorageResult {
         let is_lacked = |end| self.is_lacked_by_all(end, inputs.group);
-        (inputs.history).report_deferred_losses(is_lacked, inputs.roster, &mut context.database)?;
+        (inputs.history).report_deferred_losses(is_lacked, inputs.roster, context)?;
         for end in Vec::from_iter(iterate_owed_ends(inputs.history)) {
             if !self.awaits_member_for(end, inputs.group) {
                 inputs.history.abandon_deferred_gap(end);

@@ -173,7 +173,7 @@ impl Components {
                 }
                 let parent = match parents.get(&id) {
                     Some(&parent) => Some(parent),
-                    None => history.find_unapplied_parent(id, database)?,
+                    None => history.find_described_parent(id, database)?,
                 };
                 match parent {
                     Some(parent) if parent.seq < id.position.seq => id.position = parent,
