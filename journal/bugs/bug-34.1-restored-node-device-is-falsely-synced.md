@@ -8,6 +8,30 @@
 
 **Fix.** There is [one storage](../decisions/one-storage.md), and a JavaScript host is its third platform. That entry has the costs.
 
-**Residual.** A backup of 0.4.0 beside a log of 0.4.0 has no commit IDs, so only its structure and the copy of its keys can expose it. A browser has no file IDs, so it still misses a restore together with relay data loss.
+**Residual.** A backup of 0.4.0 beside a log of 0.4.0 has no commit IDs, so only its structure and the copy of its keys can expose it.
 
 **Tests.** `test_device_copies.py`, and each other regression test with the fixture `platform`. In Chromium, `refuses a database that has pages of two commits`.
+
+## A browser's restore together with relay data loss
+
+**Symptom.** A profile was copied, the original added a laptop, and the relay's disks were erased. The copy and a phone that had missed the addition recovered together, and the copy's blob was `sent` without the laptop.
+
+**Cause.** A browser states nothing about a file that a copy would not keep, so its storage had no instance ID.
+
+**Fix.** Its instance ID is random at each opening, and the storage says so. An opening is then an unchecked restore, which a drain of intact mailboxes rules out. Three differences from a moved directory keep plain use free of effects: a founder that opens before its first sync reports no `LostHistory`, a device without a token is marked as copied only if the relay has lost data, and an opening does not restart a recovery.
+
+**Cost.** One small write at the first connection of each opening. A browser that opens after any loss notice needs the answer of a member that does not recover. If all recover, they wait until it removes its own ID by force, or one changes the roster. A founder's backup from before its first sync has the case of [33.6](bug-33.6-data-loss-undoes-leave.md), without the `LostHistory`.
+
+**Tests.** `test_sent_blob_of_a_restored_browser_reaches_every_member`, and `browsers::*` in the simulator.
+
+## A browser's reserve
+
+**Symptom.** After another program had filled the disk, `prune` and `deleteBlobs` failed with `storageFull`.
+
+**Cause.** A browser opens files only asynchronously and states no free space, and the reserve needed both.
+
+**Fix.** The host keeps `device.reserve` open. Without a figure, the reserve takes what fits, and a failed write tells a deletion to release it.
+
+**Cost.** 20 MiB for a database above 16 MiB. The deletion that finds the disk full fails once.
+
+**Tests.** `test_browser_frees_space_after_another_program_has_filled_the_disk`, and `prunes at a full quota`.

@@ -9,8 +9,8 @@ instance files, the margin and the reserve: [34.1](../bugs/bug-34.1-restored-nod
 | Share each rule, with hooks in two types | Rejected on paper. The order of the steps in `open` and `commit` is a rule too, and a hook can be a stub. |
 | One type, with the host as a third platform beside Unix and Windows (chosen) | `os/web` has the same file operations, and the part of `std::fs` that the database uses. |
 
-A browser has only SQLite's three files, no file status and no figure for its free space. Those operations fail, and the shared code treats that as on a native file system without them. So a browser has no margin and no
-reserve, and verifies its database at every opening. I found no cheaper evidence of a torn copy: a copying program keeps the modification time, and the log may be empty.
+A browser has only SQLite's three files, no file status and no figure for its free space. Those operations fail, and the shared code treats that as on a native file system without them. So a browser has no margin,
+and verifies its database at every opening. I found no cheaper evidence of a torn copy: a copying program keeps the modification time, and the log may be empty.
 
 `user_version` stays 1. The first opening adds the digest, which triggers maintain.
 

@@ -1,32 +1,13 @@
 """A browser's device survives a power loss."""
 
 import json
-from pathlib import Path
+import shutil
 
+import pytest
+from harness.browser import END_MIRROR, run_in_browser
 from harness.cluster import Cluster
 from harness.isolation import cut_power, mount_image
-from harness.npm_package import PACKAGE_DIRECTORY
-from harness.processes import require, require_condition, run_command
-
-SCRIPT_PATH = Path(__file__).parents[1] / "harness/run_in_browser.mjs"
-
-
-def run_in_browser(profile, statements):
-    """Returns the result of `statements` or the kind of their error, once Chromium is killed."""
-    operation = f"async ({{ Client }}) => {{ {statements} }}"
-    command = ["node", SCRIPT_PATH, PACKAGE_DIRECTORY, profile, operation]
-    output = run_command("env", "TMPDIR=/dev/shm", *command).stdout
-    require_condition(lambda: not has_live_child(), "Chromium has not ended")
-    return output
-
-
-def has_live_child():
-    """The process namespace has only this test and its descendants, and nothing reaps those."""
-    paths = (path for path in Path("/proc").glob("[0-9]*/task/*/status") if path.parts[2] != "1")
-    try:
-        return any("State:\tZ" not in path.read_text() for path in paths)
-    except OSError:
-        return True
+from harness.processes import require, run_command
 
 
 def test_queued_blobs_of_a_new_browser_device_survive_power_losses(root, has_trigger):
@@ -45,3 +26,18 @@ def test_queued_blobs_of_a_new_browser_device_survive_power_losses(root, has_tri
         assert run_in_browser(profile, f"{start} {send} {count}") == str(index)
         if has_trigger:
             cut_power(volume)
+
+
+@pytest.mark.known_issue("34.2")
+def test_queued_blob_survives_a_power_loss_before_a_late_writeback(root, has_trigger):
+    """No namespace can delay writeback, so it deletes the index that Chromium does not sync."""
+    profile = root / "profile"
+    options = json.dumps({"relayUrl": Cluster(root).url, "name": "Browser", "isOnline": False})
+    run_in_browser(profile, f'await (await Client.create("notes", {options})).send("note");')
+    run_in_browser(profile, END_MIRROR)
+    (index_directory,) = profile.glob("Default/File System/*/t/Paths")
+    if has_trigger:
+        shutil.rmtree(index_directory)
+
+    start = f'const client = await Client.open("notes", {options});'
+    assert run_in_browser(profile, f"{start} return (await client.readOwnBlobs()).length;") == "1"

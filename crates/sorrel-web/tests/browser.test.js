@@ -130,6 +130,28 @@ describe("Chromium", { concurrency: 4 }, () => {
     assert.deepEqual(await sendTexts(tab, ["first"]), [{ seq: 1, isRepeat: false }]);
   });
 
+  test("prunes at a full quota", TEST_OPTIONS, async (context) => {
+    const { directory, manifest, phone } = await createGroup(context);
+    const { browser, openTab } = await startBrowser(context, directory);
+    const tab = await openTab();
+    await joinGroup(tab, phone, manifest.web_url);
+    await phone.sendBlobs(generateTexts("x".repeat(1 << 20), 24));
+    const cursor = await tab.run(async ({ client }) => {
+      while ((await client.syncOnce(60_000)).type !== "synced");
+      const entries = [];
+      for await (const entry of client.followInbox()) if (entries.push(entry) === 24) break;
+      await client.close();
+      return entries.at(-1)?.cursor;
+    });
+    await endMirror(tab);
+    const tools = await browser.newCDPSession(tab.page);
+    const { usage } = await tools.send("Storage.getUsageAndQuota", { origin: ORIGIN });
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: usage });
+    await openDevice(tab, { isOnline: false });
+
+    assert.equal(await tab.run(({ client }, cursor) => client.prune(cursor).catch(({ kind }) => kind), cursor), 24);
+  });
+
   test("reports lost storage, and can be linked again", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const { browser, openTab } = await startBrowser(context, directory);

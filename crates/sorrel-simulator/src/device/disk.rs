@@ -58,6 +58,8 @@ struct DiskState {
     version: u64,
     /// Differs from that of the disk from which this one was restored.
     instance_id: u128,
+    /// Each opening changes `instance_id`, as in a browser.
+    is_instance_id_volatile: bool,
     space: DiskSpace,
     fault: Option<StorageFault>,
 }
@@ -77,6 +79,14 @@ impl DiskState {
 impl Disk {
     pub fn get_instance_id(&self) -> u128 {
         self.0.borrow().instance_id
+    }
+
+    pub fn is_instance_id_volatile(&self) -> bool {
+        self.0.borrow().is_instance_id_volatile
+    }
+
+    pub fn set_instance_id_volatile(&self, is_volatile: bool) {
+        self.0.borrow_mut().is_instance_id_volatile = is_volatile;
     }
 
     pub fn from_backup(storage: MemoryStorage, instance_id: u128) -> Self {
@@ -104,6 +114,9 @@ impl Disk {
     }
 
     pub fn open_storage(&self) -> ProcessStorage {
+        if self.is_instance_id_volatile() {
+            self.0.borrow_mut().instance_id += 1 << 64;
+        }
         ProcessStorage {
             disk: self.clone(),
             seen_version: self.get_version(),
@@ -167,6 +180,10 @@ pub(super) struct ProcessStorage {
 impl Storage for ProcessStorage {
     fn get_instance_id(&self) -> Option<u128> {
         Some(self.disk.0.borrow().instance_id)
+    }
+
+    fn is_instance_id_volatile(&self) -> bool {
+        self.disk.is_instance_id_volatile()
     }
 
     fn estimate_free_bytes(&self) -> Result<Option<u64>, StorageError> {

@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod blockages;
+mod browsers;
 mod checks;
 mod cluster;
 mod copies;

@@ -17,6 +17,12 @@ pub trait Storage: 'static {
         None
     }
 
+    /// Returns whether the instance ID changes at each opening, because nothing tells this storage from a copy.
+    /// Such a storage has one handle at a time.
+    fn is_instance_id_volatile(&self) -> bool {
+        false
+    }
+
     /// Returns whether release 0.1.0 last opened this storage's data in another file, so that this is a
     /// backup, a clone or a moved directory.
     fn is_copy_of_version_1(&self) -> bool {

@@ -42,6 +42,9 @@ pub(crate) enum CopyState {
     /// It has taken a new ID. The slot of its entry, read after its first token, shows whether the relay has
     /// lost data in between.
     EntryUnverified,
+    /// Like `Untraceable`, for a founder with a volatile instance ID. It has probably only been opened again, so it
+    /// ends without a report.
+    Reopened,
 }
 
 /// Whether an intact relay has a token of this storage.
@@ -94,13 +97,47 @@ impl Completeness {
         !is_checkable
     }
 
+    /// Like [`Self::handle_instance_id`], for an ID that changes at each opening. Any opening may be that of a backup.
+    ///
+    /// An offline device gives no answer that depends on this, and on a full disk it must write nothing.
+    pub fn handle_volatile_instance_id(
+        &mut self,
+        instance_id: u128,
+        tokens: TokenHistory,
+        is_connected: bool,
+    ) -> bool {
+        // Release 0.4.0 has stored no ID.
+        if self.stored.instance_id.is_none() && tokens != TokenHistory::Confirmed {
+            self.stored.instance_id = Some(instance_id);
+        }
+        if !is_connected || self.stored.instance_id == Some(instance_id) {
+            return false;
+        }
+        self.stored.instance_id = Some(instance_id);
+        *self.was_copied = true;
+        match tokens {
+            _ if self.awaits_original() => {}
+            // Also during a recovery: the original has left later tokens, unless the relay has lost data again.
+            TokenHistory::Confirmed => self.stored.restore = RestoreState::Unchecked,
+            TokenHistory::NewFounder => self.stored.copy = CopyState::Reopened,
+            TokenHistory::None => {
+                // Unlike `assume_restore`, it records no loss: on an intact relay, an original has left tokens.
+                self.stored.restore = RestoreState::Assumed;
+                self.stored.evidence = Evidence::None;
+                return true;
+            }
+        }
+        false
+    }
+
     pub fn handle_untraceable_copy(&mut self) {
         self.stored.copy = CopyState::Untraceable;
     }
 
     /// Lets an untraceable copy count as a restore that only its mailbox could rule out. Returns whether it is one.
     pub fn suspect_untraceable_copy(&mut self) -> bool {
-        let is_untraceable = self.settle_untraceable_copy();
+        let is_untraceable =
+            (self.stored.copy == CopyState::Reopened) | self.settle_untraceable_copy();
         if is_untraceable {
             self.stored.restore = RestoreState::Unchecked;
         }
@@ -210,7 +247,7 @@ impl Completeness {
     /// Returns whether this storage was an untraceable copy.
     pub(super) fn settle_untraceable_copy(&mut self) -> bool {
         let is_untraceable = self.stored.copy == CopyState::Untraceable;
-        if is_untraceable {
+        if is_untraceable || self.stored.copy == CopyState::Reopened {
             self.stored.copy = CopyState::Settled;
         }
         is_untraceable

@@ -13,6 +13,7 @@ import {
   writeRecord,
 } from "./key_store.js";
 import { Mirror } from "./mirror.js";
+import { RESERVE_FILE_NAME, Reserve } from "./reserve.js";
 
 /** A browser releases an ended worker's files some time after its locks. */
 const FILE_RELEASE_TIMEOUT_MS = 60_000;
@@ -24,16 +25,25 @@ interface SyncAccessHandle extends Omit<DeviceFile, "read" | "write"> {
   write(buffer: Uint8Array, options: { at: number }): number;
 }
 
-/** A browser opens, lists and measures only asynchronously, so no file exists except those of `FILE_NAMES`. */
-const DIRECTORY: DeviceDirectory = {
-  openFile: (_, shouldCreate) => throwError(shouldCreate ? "NotSupportedError" : "NotFoundError"),
-  readStatus: (name) => throwError(FILE_NAMES.includes(name) ? "NotSupportedError" : "NotFoundError"),
-  setModificationTime: () => throwError("NotSupportedError"),
-  removeFile: () => throwError("NotFoundError"),
-  syncDirectory: () => {},
-  readDatabaseId: () => throwError("NotSupportedError"),
-  readVolume: () => throwError("NotSupportedError"),
-};
+/** A browser opens, lists and measures only asynchronously, so no file exists except those of `FILE_NAMES` and `reserve`. */
+function buildDirectory(reserve: Reserve): DeviceDirectory {
+  return {
+    openFile(name, shouldCreate) {
+      if (name === RESERVE_FILE_NAME) return reserve.getFile(shouldCreate);
+      return throwError(shouldCreate ? "NotSupportedError" : "NotFoundError");
+    },
+    readStatus(name) {
+      if (name !== RESERVE_FILE_NAME) throwError(FILE_NAMES.includes(name) ? "NotSupportedError" : "NotFoundError");
+      const sizeBytes = reserve.getFile(false).getSize();
+      return { fileIndex: 0, changeTimeMs: 0, modificationTimeMs: 0, sizeBytes, allocatedBytes: sizeBytes };
+    },
+    setModificationTime: () => throwError("NotSupportedError"),
+    removeFile: (name) => (name === RESERVE_FILE_NAME ? reserve.removeFile() : throwError("NotFoundError")),
+    syncDirectory: () => {},
+    readDatabaseId: () => throwError("NotSupportedError"),
+    readVolume: () => throwError("NotSupportedError"),
+  };
+}
 
 function throwError(name: string): never {
   throw new DOMException("a browser has only the database's files", name);
@@ -49,11 +59,13 @@ export async function openStorage(
   const keyStore = await openKeyStore(storageName);
   const files = new Map<string, DeviceFile>();
   let mirror: Mirror | undefined;
+  let reserve: Reserve | undefined;
   const close = async () => {
     await mirror?.waitUntilDurable();
     mirror?.close();
     for (const file of files.values()) file.close();
     files.clear();
+    await reserve?.close();
     keyStore.close();
   };
   try {
@@ -80,7 +92,11 @@ export async function openStorage(
     const storageKey = suppliedKey ?? (await readGeneratedKey(record, mode, storageName));
     await mirror.start(!hasData);
     keyStore.onclose = keyStore.onversionchange = () => reportLoss(describeLoss(storageName, "storage"));
-    const waitUntilDurable = mirror.waitUntilDurable.bind(mirror);
+    reserve = new Reserve(() => openFile(directory, RESERVE_FILE_NAME));
+    await reserve.open();
+    // The commit after a removal of the reserve may restore it.
+    const waitUntilDurable = async () =>
+      void (await Promise.all([mirror?.waitUntilDurable(), reserve?.waitUntilOpen()]));
     const confirmDevice = async () => {
       await waitUntilDurable();
       if (!record?.isCommitted) await writeRecord(keyStore, { ...record, isCommitted: true });
@@ -89,7 +105,7 @@ export async function openStorage(
       files,
       storageKey,
       storageId: record?.storageId,
-      directory: DIRECTORY,
+      directory: buildDirectory(reserve),
       confirmDevice,
       waitUntilDurable,
       close,

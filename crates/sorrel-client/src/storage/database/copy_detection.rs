@@ -53,6 +53,10 @@ impl CopyDetection {
         self.instance.id
     }
 
+    pub fn is_instance_id_volatile(&self) -> bool {
+        self.instance.is_volatile
+    }
+
     pub fn is_copy_of_version_1(&self) -> bool {
         self.instance.is_copy_of_version_1
     }

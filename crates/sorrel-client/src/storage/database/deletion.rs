@@ -6,7 +6,7 @@
 
 use sorrel_sync::StorageError;
 
-use super::SqliteStorage;
+use super::{SqliteStorage, os};
 
 /// What such a transaction may write to the log, beside the pages that it is said to free.
 const OTHER_WRITE_BYTES: u64 = 4 << 20;
@@ -23,8 +23,9 @@ impl SqliteStorage {
     pub(super) fn start_deletion(&self, freed_bytes: u64) -> Result<(), StorageError> {
         self.require_margin(0)?;
         let mut deletion = self.deletion.get().unwrap_or_default();
-        deletion.has_released_reserve |=
-            self.lacks_space(freed_bytes + OTHER_WRITE_BYTES)? && self.release_reserve();
+        let is_full =
+            self.lacks_space(freed_bytes + OTHER_WRITE_BYTES)? || os::take_write_refusal();
+        deletion.has_released_reserve |= is_full && self.release_reserve();
         self.deletion.set(Some(deletion));
         Ok(())
     }

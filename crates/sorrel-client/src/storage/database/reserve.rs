@@ -2,6 +2,8 @@
 //! program has filled. The device's own writes stop at a [margin](super::margin).
 //!
 //! The file has no content, and every operation on it may fail without harm.
+//!
+//! A browser states no free space, and so has no margin. Its reserve takes what fits, unless it is released.
 
 use std::io;
 use std::path::Path;
@@ -45,7 +47,9 @@ impl SqliteStorage {
 
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
-        let _ = resize_reserve(self.get_directory(), compute_refill);
+        if !self.is_reserve_released.get() || read_free_bytes(self.get_directory()).is_ok() {
+            let _ = resize_reserve(self.get_directory(), compute_refill);
+        }
     }
 
     /// Returns how many of `free_bytes` the reserve will take while a database of `database_bytes` grows.
@@ -59,6 +63,7 @@ impl SqliteStorage {
 
     /// Takes back the space of a released reserve, so that the next `prune` has it too.
     pub(crate) fn restore_reserve(&self) {
+        self.is_reserve_released.set(false);
         let _ = resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
             missing_bytes.min(free_bytes.saturating_sub(OPENING_BYTES))
         });
@@ -77,7 +82,9 @@ impl SqliteStorage {
 
     /// Returns whether there was a reserve.
     pub(crate) fn release_reserve(&self) -> bool {
-        fs::remove_file(self.get_directory().join(RESERVE_FILE_NAME)).is_ok()
+        let is_released = fs::remove_file(self.get_directory().join(RESERVE_FILE_NAME)).is_ok();
+        (self.is_reserve_released).update(|was_released| was_released || is_released);
+        is_released
     }
 }
 
@@ -97,7 +104,10 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         return fs::remove_file(path);
     }
     let reserve_bytes = read_reserve_bytes(&path)?;
-    let free_bytes = read_free_bytes(directory)?;
+    let free_bytes = match read_free_bytes(directory) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => u64::MAX,
+        result => result?,
+    };
     let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
     if added_bytes == 0 {
         return Ok(());
@@ -107,10 +117,13 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         .create(true)
         .truncate(false))
     .open(path)?;
-    match allocate_file(&file, reserve_bytes + added_bytes)? {
-        true => Ok(()),
-        false => write_zeros(&file, reserve_bytes..reserve_bytes + added_bytes),
+    if !allocate_file(&file, reserve_bytes + added_bytes)?
+        && write_zeros(&file, reserve_bytes..reserve_bytes + added_bytes).is_err()
+    {
+        let written_bytes = file.metadata()?.len();
+        file.set_len(reserve_bytes.max(written_bytes.saturating_sub(OPENING_BYTES)))?;
     }
+    Ok(())
 }
 
 fn compute_refill(missing_bytes: u64, free_bytes: u64) -> u64 {

@@ -186,6 +186,7 @@ impl Simulation {
 
     fn restore_with_instance_id(&mut self, backup: &Backup, instance_id: u128) -> DeviceHandle {
         let disk = Disk::from_backup(backup.storage.clone(), instance_id);
+        disk.set_instance_id_volatile(self.hosts[backup.original.0].disk.is_instance_id_volatile());
         let opened_device = self.open_device(&disk, 0, ProcessKind::App);
         let device = self.add_host(disk, opened_device, backup.app.clone());
         let original = backup.original;
@@ -194,6 +195,11 @@ impl Simulation {
             format_args!("{device:?} is restored from {original:?}"),
         );
         device
+    }
+
+    /// Gives `device` and its backups a storage like a browser's, whose instance ID changes at each opening.
+    pub fn set_instance_id_volatile(&mut self, device: DeviceHandle) {
+        self.hosts[device.0].disk.set_instance_id_volatile(true);
     }
 
     /// Sets the wall clock of `device` to the correct time plus `offset_ms`.

@@ -24,8 +24,15 @@ impl Components {
         } else {
             TokenHistory::None
         };
-        let instance_id = context.database.storage.get_instance_id();
-        if instance_id.is_some_and(|id| self.completeness.handle_instance_id(id, tokens)) {
+        let (storage, is_connected) = (&context.database.storage, context.session.is_connected());
+        let Some(id) = storage.get_instance_id() else {
+            return;
+        };
+        if storage.is_instance_id_volatile() {
+            if (self.completeness).handle_volatile_instance_id(id, tokens, is_connected) {
+                self.schedule_full_statuses(context);
+            }
+        } else if self.completeness.handle_instance_id(id, tokens) {
             self.announce_restore(context);
         }
     }
@@ -93,7 +100,10 @@ impl Components {
                 return self.continue_as_copy(context);
             }
             self.completeness.continue_as_original();
-            self.schedule_full_statuses(context);
+            match self.completeness.has_noticed_loss() {
+                true => self.announce_restore(context),
+                false => self.schedule_full_statuses(context),
+            }
         }
         Ok(())
     }

@@ -18,8 +18,9 @@ const SELECT_RECORD: &str = "SELECT file_identity FROM settings";
 /// What the files of a directory say about it.
 #[derive(Default)]
 pub(super) struct Instance {
-    /// A browser's files have no IDs.
     pub id: Option<u128>,
+    /// A browser's files have no IDs, so `id` is random.
+    pub is_volatile: bool,
     /// The instance file would differ from a copy that has its inode number.
     pub has_evidence: bool,
     pub is_copy_of_version_1: bool,
@@ -118,12 +119,17 @@ impl SqliteStorage {
         let database_path = self.get_directory().join(files::DATABASE_FILE_NAME);
         let database_id = match read_database_id(&database_path) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-                return Ok(Instance::default());
+                return Ok(Instance {
+                    id: Some(rand::random()),
+                    is_volatile: true,
+                    ..Instance::default()
+                });
             }
             result => result?,
         };
         Ok(Instance {
             id: Some(database_id ^ record.offset ^ self.read_file_id(record)?),
+            is_volatile: false,
             has_evidence: (self.read_file_metadata(record)?)
                 .is_some_and(|metadata| record.evidence.find_value(&metadata).is_some()),
             is_copy_of_version_1: record.version_1_file_id.is_some_and(|id| id != database_id),

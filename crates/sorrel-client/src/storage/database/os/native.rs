@@ -18,3 +18,8 @@ pub fn open_connection(path: impl AsRef<Path>, flags: OpenFlags) -> rusqlite::Re
 pub fn take_last_error() -> io::Error {
     io::Error::last_os_error()
 }
+
+/// Returns false, because `read_disk_space` shows a full disk before a write fails.
+pub fn take_write_refusal() -> bool {
+    false
+}

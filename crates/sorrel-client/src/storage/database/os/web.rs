@@ -1,7 +1,7 @@
 //! The files of a JavaScript host, which gives one worker at a time access to one directory.
 //!
-//! Only a path's file name counts. A browser has no files except SQLite's, no file status and no figure
-//! for its free space. The operations that need those fail with `Unsupported` or `NotFound`.
+//! Only a path's file name counts. A browser has no files except SQLite's and the reserve, no file status
+//! and no figure for its free space. The operations that need those fail with `Unsupported` or `NotFound`.
 
 pub mod fs;
 mod host;
@@ -15,7 +15,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use self::fs::{File, OpenOptions};
 use self::host::{convert_exception, convert_time, get_file_name};
-pub use self::vfs::take_last_error;
+pub use self::vfs::{take_last_error, take_write_refusal};
 use super::{DiskSpace, FileStatus, LockKind};
 
 /// It differs from a native device's, whose directory has other locks.

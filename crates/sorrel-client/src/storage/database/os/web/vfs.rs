@@ -19,6 +19,7 @@ use super::host::{self, DatabaseFile, convert_exception};
 
 thread_local! {
     static LAST_ERROR: Cell<Option<io::Error>> = const { Cell::new(None) };
+    static HAS_WRITE_REFUSAL: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,6 +41,11 @@ pub fn take_last_error() -> io::Error {
     LAST_ERROR.take().unwrap_or(io::ErrorKind::Other.into())
 }
 
+/// Returns whether a write has failed for lack of space since the last call. A browser has no other sign of that.
+pub fn take_write_refusal() -> bool {
+    HAS_WRITE_REFUSAL.take()
+}
+
 /// Like SQLite's file system for Unix, it reports only a failed write as a full disk. So a failed flush,
 /// after which the log may hold the whole commit, is always an I/O error.
 fn convert_result<T>(result: Result<T, JsValue>, code: VfsErrorCode) -> VfsResult<T> {
@@ -48,6 +54,7 @@ fn convert_result<T>(result: Result<T, JsValue>, code: VfsErrorCode) -> VfsResul
         let is_full =
             matches!(code, VfsErrorCode::IoWrite) && error.kind() == io::ErrorKind::StorageFull;
         let message = error.to_string();
+        HAS_WRITE_REFUSAL.set(HAS_WRITE_REFUSAL.get() || is_full);
         LAST_ERROR.set(Some(error));
         VfsError::new(
             if is_full { VfsErrorCode::Full } else { code },
