@@ -12,7 +12,7 @@
 import type { DeviceFile } from "../host.js";
 import { listKeys, readValue, updateStore } from "./key_store.js";
 
-const MIRROR_DURATION_MS = Number.POSITIVE_INFINITY;
+const MIRROR_DURATION_MS = 60_000;
 const CHUNK_BYTES = 64 << 10;
 
 const STATE_KEY = "mirror";
@@ -95,7 +95,6 @@ export class Mirror {
     for (const [name, file] of this.#files) this.#markChunks(name, 0, file.getSize());
     this.#hasFlushed = !isNewDevice;
     const remainingMs = Math.min(this.#state.startTimeMs + MIRROR_DURATION_MS - Date.now(), MIRROR_DURATION_MS);
-    if (!Number.isFinite(remainingMs)) return;
     if (remainingMs <= 0) return this.#deleteMirror();
     this.#end = new Promise((resolve) => {
       this.#timer = setTimeout(() => resolve(this.#deleteMirror()), remainingMs);
