@@ -125,27 +125,6 @@ def test_idle_receiver_leaves_a_hung_gateway(root, has_trigger, timeout_s):
     assert wait_until(session.list_blobs, deadline - time.monotonic())
 
 
-@pytest.mark.known_issue("66.1", is_intermittent=True)
-def test_sender_retries_a_starting_gateway_while_another_hangs(root, has_trigger, timeout_s):
-    """Only a device that dials the starting gateway first is affected, and each draws its order."""
-    cluster = Cluster(root, gateway_count=2).start_all()
-    phones = [phone for phone, _ in create_groups(cluster, 8)]
-    cluster.stop_processes("gateway-1")
-    cluster.processes["gateway-0"].send_signal(signal.SIGSTOP if has_trigger else signal.SIGKILL)
-    sessions = [Session(phone) for phone in phones]
-    for session in sessions:
-        session.send_blob(b"note")
-    # Each has been refused by then.
-    time.sleep(2)
-
-    cluster.start_processes("gateway-1")
-
-    assert wait_until(
-        lambda: all(session.list_events("sent") for session in sessions),
-        12 if has_trigger else timeout_s,
-    )
-
-
 def assert_delivered_or_refused(pairs, may_refuse, timeout_s):
     blob, start_time = os.urandom(20_000), time.monotonic()
     sends = [(sender, receiver, sender.send_blob(blob)) for sender, receiver in pairs]

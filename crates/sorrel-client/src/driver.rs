@@ -454,8 +454,16 @@ impl<S: Storage> Driver<S> {
         while let Link::Connected(_) = self.link {
             match ready!(self.failover.poll_action(context)) {
                 Action::Ping => self.device.probe_gateway(),
-                Action::Connect(step_timeout) => {
-                    let attempt = self.start_attempt(step_timeout, true);
+                Action::Connect {
+                    step_timeout,
+                    fallback_delay,
+                } => {
+                    let options = ConnectOptions {
+                        timeout: step_timeout,
+                        fallback_delay: Some(fallback_delay),
+                        ..self.connect_options
+                    };
+                    let attempt = self.start_attempt(options, true);
                     self.failover.set_attempt(attempt);
                     continue;
                 }
@@ -559,17 +567,20 @@ impl<S: Storage> Driver<S> {
     }
 
     fn start_connecting(&mut self) {
-        let timeout = (self.connect_options.timeout).saturating_mul(self.timeout_factor);
+        let mut options = self.connect_options;
+        options.timeout = options.timeout.saturating_mul(self.timeout_factor);
         let is_handoff = (self.last_error.as_deref()).is_some_and(ConnectionError::is_handoff);
-        self.link = Link::Connecting(self.start_attempt(timeout, is_handoff));
+        self.link = Link::Connecting(self.start_attempt(options, is_handoff));
     }
 
-    fn start_attempt(&mut self, timeout: Duration, should_change_gateway: bool) -> Attempt {
+    fn start_attempt(
+        &mut self,
+        mut options: ConnectOptions,
+        should_change_gateway: bool,
+    ) -> Attempt {
         let gateway_count = self.connector.get_url().gateways.len();
         let excluded_index = should_change_gateway.then_some(self.gateway_index);
         self.gateway_index = select_gateway(gateway_count, excluded_index);
-        let mut options = self.connect_options;
-        options.timeout = timeout;
         (options.first_gateway_index).get_or_insert(self.gateway_index);
         Attempt::start(self.connector.clone(), options)
     }

@@ -1,6 +1,8 @@
 //! The driver on slow and dead connections, in virtual time.
 #![cfg(unix)]
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sorrel_client::{ConnectionError, DeviceConfig, Driver, RelayUrl};
@@ -28,9 +30,17 @@ struct Harness {
     driver: Driver<MemoryStorage>,
     /// With the gateway's index. Once it is closed, the gateways refuse connections.
     gateway_sockets: mpsc::UnboundedReceiver<(usize, MessageSocket)>,
+    admission: Arc<Admission>,
     start_time: Instant,
     /// How far the wall clock is ahead of the monotonic one.
     sleep_duration: Duration,
+}
+
+/// The queue of the gateways.
+#[derive(Default)]
+struct Admission {
+    delay_ms: AtomicU64,
+    connection_count: AtomicU64,
 }
 
 impl Harness {
@@ -52,14 +62,18 @@ impl Harness {
         let acceptor = DeviceAcceptor::new(&credentials).unwrap();
         let acceptor = acceptor.with_max_ping_interval(MAX_PING_INTERVAL);
         let (sender, gateway_sockets) = mpsc::unbounded_channel();
+        let admission = Arc::new(Admission::default());
         for index in 0..gateway_count {
             let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
             (url.gateways).push(link.start(listener.local_addr().unwrap()).await.into());
             let (acceptor, sender) = (acceptor.clone(), sender.clone());
-            let tokens = [url.access_token.clone()];
+            let (tokens, admission) = ([url.access_token.clone()], Arc::clone(&admission));
             tokio::spawn(async move {
                 loop {
                     let stream = accept_connection(&listener).await.0;
+                    admission.connection_count.fetch_add(1, Ordering::Relaxed);
+                    let delay_ms = admission.delay_ms.load(Ordering::Relaxed);
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
                     if !sender.is_closed()
                         && let Ok((socket, _)) = acceptor.accept(stream, &tokens).await
                     {
@@ -76,6 +90,7 @@ impl Harness {
         Self {
             driver,
             gateway_sockets,
+            admission,
             start_time: Instant::now(),
             sleep_duration: Duration::ZERO,
         }
@@ -281,6 +296,26 @@ async fn moves_to_another_gateway_within_three_seconds_when_an_answer_is_due() {
     let (second_index, _) = harness.connect_to_responsive_gateway().await;
     assert!(start_time.elapsed() < Duration::from_secs(3));
     assert_ne!(second_index, first_index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_no_second_handshake_that_waits_in_a_gateway_queue() {
+    let mut harness = Harness::start_with_gateways(FAST_LINK, 8).await;
+    let (_, gateway) = harness.connect_to_responsive_gateway().await;
+    harness.run_for(Duration::from_secs(5)).await;
+    let _silent_socket = gateway.stop().await;
+    let admission = Arc::clone(&harness.admission);
+    admission.delay_ms.store(2_500, Ordering::Relaxed);
+    admission.connection_count.store(0, Ordering::Relaxed);
+
+    harness.driver.get_device_mut().request_sync();
+    harness.commit();
+    harness.run_until(|driver| !is_connected(driver)).await;
+    harness.run_until(is_connected).await;
+
+    // The first handshake has succeeded. Others have started 0.5 and 1.5 s after it.
+    let connection_count = admission.connection_count.load(Ordering::Relaxed);
+    assert!(connection_count <= 3, "connection_count={connection_count}");
 }
 
 #[tokio::test(start_paused = true)]

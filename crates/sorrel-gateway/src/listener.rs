@@ -115,7 +115,16 @@ impl Listener {
                 }
             }
         }
-        match self.wait_for_admission(address).await {
+        // A device cancels its other handshakes when one succeeds. They must not use up slots.
+        let admission = tokio::select! {
+            biased;
+            () = wait_for_close(&stream) => {
+                self.metrics.abandoned_connections.inc();
+                return;
+            }
+            admission = self.wait_for_admission(address) => admission,
+        };
+        match admission {
             Ok(permit) => {
                 let index = self.next_connector_index.fetch_add(1, Ordering::Relaxed);
                 if let Ok(stream) = stream.into_std() {
@@ -199,6 +208,15 @@ impl Listener {
 
 pub(crate) fn create_web_rejection_budget() -> Mutex<TokenBucket> {
     TokenBucket::new(WEB_REJECTIONS_PER_S, WEB_REJECTIONS_PER_S, Instant::now()).into()
+}
+
+/// Returns once the peer has closed `stream`, and reads none of its input.
+async fn wait_for_close(stream: &TcpStream) {
+    // This interest includes the peer's FIN, and unlike `READABLE` not the unread ClientHello.
+    #[cfg(target_os = "linux")]
+    drop(stream.ready(tokio::io::Interest::PRIORITY).await);
+    #[cfg(not(target_os = "linux"))]
+    drop((stream, std::future::pending::<()>().await));
 }
 
 fn warn_of_missing_proxy_header() {

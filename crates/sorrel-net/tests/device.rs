@@ -52,6 +52,7 @@ fn create_options() -> ConnectOptions {
     ConnectOptions {
         timeout: std::time::Duration::from_secs(60),
         first_gateway_index: Some(0),
+        fallback_delay: None,
         local_address: None,
     }
 }

@@ -47,6 +47,26 @@ async fn rejects_connections_above_the_limit_until_one_closes() {
     with_timeout(async { while Device::connect(&harness.url).await.is_err() {} }).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn drops_a_queued_connection_that_its_device_has_closed() {
+    let harness = Harness::start(|config| {
+        config.limits.worker_connections_per_s = std::num::NonZeroU32::MIN;
+    })
+    .await;
+    // One connection a second is admitted, so the others wait with an unread ClientHello.
+    with_timeout(async {
+        while harness.get_metric("abandoned_connections_total").await < 10 {
+            let mut stream = TcpStream::connect(harness.gateway.get_listen_address())
+                .await
+                .unwrap();
+            stream.write_all(b"\x16\x03\x01").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn rejects_connections_and_reports_unhealthy_without_nodes() {
     let harness = Harness::start(|_| {}).await;

@@ -63,8 +63,8 @@ impl GatewayConnector {
         Self::new(url).with_proxy(self.proxy.clone())
     }
 
-    /// Races the addresses of up to 32 of the URL's gateways, and runs up to four handshakes. The
-    /// first message on the socket has the relay key.
+    /// Races the addresses of up to 32 of the URL's gateways, and runs handshakes with up to four. While
+    /// one is slow, those that have refused are dialed again. The first message on the socket has the relay key.
     ///
     /// If all fail, an error that a gateway reported takes precedence over a network error.
     pub async fn connect(&self, options: ConnectOptions) -> Result<MessageSocket, ConnectError> {
@@ -86,7 +86,7 @@ impl GatewayConnector {
             report_step,
         };
         // Boxed, so that the caller's task does not keep the handshakes' state for life.
-        Box::pin(run_handshakes(dialer, &handshake)).await
+        Box::pin(run_handshakes(dialer, &handshake, options)).await
     }
 
     fn list_routes(&self, options: ConnectOptions) -> Result<Vec<Route>, ConnectError> {
@@ -106,42 +106,53 @@ impl GatewayConnector {
 async fn run_handshakes(
     mut dialer: Dialer,
     handshake: &Handshake<'_>,
+    options: ConnectOptions,
 ) -> Result<(MessageSocket, Duration), ConnectError> {
     let mut handshakes = FuturesUnordered::new();
     let mut remaining_count = MAX_ATTEMPT_COUNT;
     let mut fallback_delay = Duration::ZERO;
     let mut last_event_time = Instant::now();
     let mut reported_error: Option<ConnectError> = None;
-    while remaining_count > 0 || !handshakes.is_empty() {
+    let mut can_dial = true;
+    while can_dial || !handshakes.is_empty() {
         let is_dial_delayed = !handshakes.is_empty();
         let fallback_time = last_event_time + fallback_delay;
         let dial = async {
             if is_dial_delayed {
                 sleep_until(fallback_time).await;
             }
-            dialer.dial_next().await
+            dialer.dial_next(is_dial_delayed).await
         };
         // A gateway's answer is not withheld until the dead addresses have timed out.
         let has_answer = (reported_error.as_ref()).is_some_and(|error| error.get_precedence() > 0);
         tokio::select! {
             biased;
             Some(result) = handshakes.next() => {
-                let error: ConnectError = match result {
+                let (candidate, error) = match result {
                     Ok(connection) => return Ok(connection),
-                    Err(error) => error,
+                    Err(failure) => failure,
                 };
+                dialer.schedule_redial(candidate, &error);
+                can_dial = true;
                 let errors = [reported_error, Some(error)].into_iter().flatten();
                 reported_error = errors.max_by_key(ConnectError::get_precedence);
             }
-            dialed = dial, if remaining_count > 0 => match dialed {
+            dialed = dial, if can_dial && handshakes.len() < MAX_ATTEMPT_COUNT => match dialed {
                 Some(dialed) => {
-                    remaining_count -= 1;
-                    fallback_delay = handshake.step_timeout / (FALLBACK_DELAY_DIVISOR << handshakes.len())
+                    let candidate = dialed.candidate.clone();
+                    remaining_count = remaining_count.saturating_sub(usize::from(candidate.failure_count == 0));
+                    if remaining_count == 0 {
+                        dialer.discard_other_candidates();
+                    }
+                    fallback_delay = compute_fallback_delay(options, handshakes.len() as u32)
                         + dialed.round_trip * HANDSHAKE_ROUND_TRIP_COUNT;
                     let start_time = Instant::now();
-                    handshakes.push(async move { Ok((handshake.run(dialed).await?, start_time.elapsed())) });
+                    handshakes.push(async move {
+                        let result = handshake.run(dialed).await;
+                        result.map(|socket| (socket, start_time.elapsed())).map_err(|error| (candidate, error))
+                    });
                 }
-                None => remaining_count = 0,
+                None => can_dial = false,
             },
             () = sleep_until(fallback_time), if has_answer && !is_dial_delayed => break,
         }
@@ -149,6 +160,14 @@ async fn run_handshakes(
     }
     let error = reported_error.or_else(|| dialer.into_error());
     Err(error.unwrap_or_else(|| io::Error::other("the URL lists no gateway").into()))
+}
+
+/// Returns how long the next handshake waits for one that starts beside `open_count` others.
+fn compute_fallback_delay(options: ConnectOptions, open_count: u32) -> Duration {
+    match options.fallback_delay {
+        Some(delay) => delay * (open_count + 1),
+        None => options.timeout / (FALLBACK_DELAY_DIVISOR << open_count),
+    }
 }
 
 impl From<io::Error> for ConnectError {

@@ -9,6 +9,10 @@ use sorrel_wire::frame::MAX_MESSAGE_BYTES;
 /// The rejection of a connection is not authenticated, so the delay that it can impose is limited.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(120);
 
+/// The delay before an attempt dials a gateway again. It doubles with each failure.
+const MIN_REDIAL_DELAY: Duration = Duration::from_secs(1);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(4);
+
 const CLOSE_CODES: [(CloseReason, u16); 7] = [
     (CloseReason::Shutdown, 1001),
     (CloseReason::Malformed, 1002),
@@ -118,6 +122,18 @@ impl ConnectError {
     /// Returns whether retrying is futile until the URL or the deployment changes.
     pub fn is_permanent(&self) -> bool {
         matches!(self, Self::Unauthorized | Self::UnsupportedVersion { .. })
+    }
+
+    /// Returns when an attempt that still waits for another gateway dials this one again, which has failed
+    /// `failure_count` times before. Only a gateway that may be starting gets a delay.
+    pub fn get_redial_delay(&self, failure_count: u32) -> Option<Duration> {
+        let backoff =
+            (MIN_REDIAL_DELAY * 2_u32.saturating_pow(failure_count)).min(MAX_REDIAL_DELAY);
+        match self {
+            Self::Io(_) => Some(backoff),
+            Self::Overloaded { retry_after } => Some(backoff.max(*retry_after)),
+            _ => None,
+        }
     }
 
     /// Selects among the errors of several gateways. An overloaded one may accept a later attempt,

@@ -30,9 +30,7 @@ pub(super) struct Handshake<'connector> {
 
 impl Handshake<'_> {
     pub async fn run(&self, dialed: Dialed) -> Result<MessageSocket, ConnectError> {
-        let Dialed {
-            mut stream, route, ..
-        } = dialed;
+        let (mut stream, route) = (dialed.stream, dialed.candidate.route);
         (self.report_step)();
         self.run_step(route.open_tunnel(&mut stream)).await?;
         let stream = MeteredStream::new(stream);

@@ -1,6 +1,8 @@
 //! Connecting over slow links, dead addresses and proxies, in virtual time.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use sorrel_fixtures::{SlowLink, start_fast_clock};
@@ -178,6 +180,54 @@ async fn starts_a_second_handshake_before_a_silent_one_times_out() {
     let start_time = Instant::now();
     connect(&relay.create_connector(&gateways)).await.unwrap();
     assert!(start_time.elapsed() < ConnectOptions::default().timeout);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn redials_a_starting_gateway_while_another_hangs() {
+    let (relay, silent_listener) = (Relay::create(), bind_loopback());
+    let (dead_address, _dead) = create_dead_address((Ipv4Addr::LOCALHOST, 0).into());
+    for hung_address in [silent_listener.local_addr().unwrap(), dead_address] {
+        let (socket, ready_address) = (TcpSocket::new_v4().unwrap(), relay.start_gateway());
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let connector = relay.create_connector(&[socket.local_addr().unwrap(), hung_address]);
+        // It refuses TCP, then rejects a handshake because it has no node yet, and then works.
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(2)).await;
+            let listener = socket.listen(8).unwrap();
+            let stream = accept_connection(&listener).await.0;
+            let _ = reject_connection(stream, Duration::from_secs(1)).await;
+            let mut stream = accept_connection(&listener).await.0;
+            let mut upstream = TcpStream::connect(ready_address).await.unwrap();
+            let _ = tokio::io::copy_bidirectional(&mut stream, &mut upstream).await;
+        });
+        let start_time = Instant::now();
+        connect(&connector).await.unwrap();
+        assert!(start_time.elapsed() < ConnectOptions::default().timeout);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn redials_with_backoff_and_only_while_another_gateway_hangs() {
+    let (relay, silent_listener) = (Relay::create(), bind_loopback());
+    let (dead_address, _dead) = create_dead_address((Ipv4Addr::LOCALHOST, 0).into());
+    let connection_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&connection_count);
+    let closing_address = start_server(move |_| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        async { None }
+    });
+    for (other_address, expected_counts) in [
+        (closing_address, 2..=2),
+        (silent_listener.local_addr().unwrap(), 2..=7),
+        (dead_address, 2..=7),
+    ] {
+        let connector = relay.create_connector(&[closing_address, other_address]);
+        assert!(connect(&connector).await.is_err());
+        let count = connection_count.swap(0, Ordering::Relaxed);
+        assert!(expected_counts.contains(&count), "connection_count={count}");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -11,6 +11,9 @@ pub struct ConnectOptions {
     /// For each step: TCP, the proxy's tunnel, TLS and the WebSocket upgrade. Name resolution gets
     /// twice as long. Default: 20 s.
     pub timeout: Duration,
+    /// A further gateway is tried after this delay times the open handshakes, which continue. By default
+    /// the delays add up to less than half of `timeout`. A browser always uses 1 s.
+    pub fallback_delay: Option<Duration>,
     /// The source address. By default the operating system chooses.
     pub local_address: Option<IpAddr>,
     /// The gateway to try first, modulo their number. Random by default.
@@ -34,6 +37,7 @@ impl Default for ConnectOptions {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(20),
+            fallback_delay: None,
             local_address: None,
             first_gateway_index: None,
         }

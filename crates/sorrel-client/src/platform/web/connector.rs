@@ -51,22 +51,38 @@ impl GatewayConnector {
         let (gateways, time_limit) = (&self.0.gateways, options.timeout * STEP_COUNT);
         let first_index = options.first_gateway_index.unwrap_or_default();
         let indexes = list_gateway_indexes(first_index, gateways.len()).take(MAX_ATTEMPT_COUNT);
-        let mut addresses = indexes.map(|index| format_address(&gateways[index]));
+        // Each has its earliest start time, its index and its failure count.
+        let start_time = Instant::now();
+        let mut candidates = Vec::from_iter(indexes.map(|index| (start_time, index, 0)));
         let (mut handshakes, mut errors) = (FuturesUnordered::new(), Vec::new());
         loop {
-            handshakes.extend(addresses.next().map(async |address| {
+            // A gateway that has failed is dialed again only while another is slow.
+            let position = candidates.iter().position(|&(time, _, failure_count)| {
+                failure_count == 0 || time <= Instant::now() && !handshakes.is_empty()
+            });
+            let candidate = position.map(|position| candidates.remove(position));
+            handshakes.extend(candidate.map(async |(_, index, failure_count)| {
                 let start_time = Instant::now();
+                let address = format_address(&gateways[index]);
                 let handshake = MessageSocket::connect(address, &self.0.access_token);
                 (timeout(time_limit, handshake).await)
                     .unwrap_or(Err(ConnectError::Timeout(time_limit)))
                     .map(|socket| (socket, start_time.elapsed()))
+                    .map_err(|error| (index, failure_count, error))
             }));
             let fallback = sleep(FALLBACK_DELAY * handshakes.len() as u32);
             tokio::select! {
                 biased;
                 result = handshakes.next() => match result {
                     Some(Ok(connection)) => return Ok(connection),
-                    Some(Err(error)) => errors.push(error),
+                    Some(Err((index, failure_count, error))) => {
+                        if let Some(delay) = error.get_redial_delay(failure_count)
+                            && start_time.elapsed() + delay < time_limit
+                        {
+                            candidates.push((Instant::now() + delay, index, failure_count + 1));
+                        }
+                        errors.push(error);
+                    }
                     None => break,
                 },
                 () = fallback => {}
