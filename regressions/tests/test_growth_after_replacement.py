@@ -4,13 +4,11 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import count_unsent_blobs, create_groups
 from harness.processes import map_in_parallel, require, require_condition
 
 
-@pytest.mark.known_issue("55.4", is_intermittent=True)
 def test_sends_survive_a_zone_loss_after_a_replacement_and_growth(root, has_trigger, timeout_s):
     """The trigger is that a node of zone b was replaced while the cluster was empty."""
     cluster = Cluster(root, "abcabc", ["--shards=32"]).start_all()

@@ -23,6 +23,10 @@ struct Model {
     capacities: BTreeMap<NodeId, u64>,
     unstarted_ids: BTreeSet<NodeId>,
     dead_ids: BTreeSet<NodeId>,
+    /// The most nodes that each zone has had.
+    peak_counts: Vec<usize>,
+    /// The size that a zone needs to make up for its removed nodes.
+    needed_counts: Vec<usize>,
     rng: ChaCha8Rng,
 }
 
@@ -60,6 +64,8 @@ impl Model {
             capacities: BTreeMap::new(),
             unstarted_ids: BTreeSet::new(),
             dead_ids: BTreeSet::new(),
+            peak_counts: vec![0; zone_count],
+            needed_counts: vec![0; zone_count],
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
     }
@@ -77,7 +83,23 @@ impl Model {
     }
 
     fn set_state(&mut self, node_id: NodeId, state: NodeState) {
+        if state == NodeState::Removed && self.find_pod(node_id).is_some() {
+            self.record_removal(self.get_zone(node_id));
+        }
         self.apply_change(MapChange::SetNodeState { node_id, state });
+    }
+
+    fn record_removal(&mut self, zone: usize) {
+        let mut counts = vec![0; self.zone_count];
+        (self.map.list_nodes()).for_each(|(id, _)| counts[self.get_zone(id)] += 1);
+        let mut other_count = 0;
+        for (other_zone, peak_count) in self.peak_counts.iter_mut().enumerate() {
+            *peak_count = counts[other_zone].max(*peak_count);
+            if other_zone != zone {
+                other_count = other_count.max(*peak_count);
+            }
+        }
+        self.needed_counts[zone] = counts[zone].min(other_count).max(self.needed_counts[zone]);
     }
 
     fn get_zone(&self, node_id: NodeId) -> usize {
@@ -183,14 +205,13 @@ impl Model {
         margins.into_keys().collect()
     }
 
-    /// Returns whether a node that had run was removed from `zone`, and another zone is now larger.
+    /// Returns whether a node that had run without a successor was removed from `zone`, and another zone is now larger.
     fn lacks_successor(&self, zone: usize) -> bool {
         let count_nodes = |zone| {
             let nodes = self.map.list_nodes().filter(|(_, node)| node.pod.is_some());
             nodes.filter(|(id, _)| self.get_zone(*id) == zone).count()
         };
-        (self.map.list_removed_ids())
-            .any(|id| self.get_zone(id) == zone && self.find_pod(id).is_some())
+        count_nodes(zone) < self.needed_counts[zone]
             && (0..self.zone_count).any(|other| count_nodes(other) > count_nodes(zone))
     }
 
@@ -482,6 +503,48 @@ fn keeps_the_mix_of_zones_while_every_machine_is_replaced() {
             );
         }
     }
+}
+
+#[test]
+fn keeps_zones_while_a_full_cluster_grows_after_a_replacement() {
+    for is_successor_first in [false, true] {
+        let mut model = Model::new(0, 6, 3, 3, 32);
+        for is_addition in [is_successor_first, !is_successor_first] {
+            match is_addition {
+                true => _ = model.add_node(1),
+                false => model.set_state(NodeId(4), NodeState::Draining),
+            }
+            model.run_until_idle();
+            model.remove_empty_nodes();
+        }
+        model.fill_nodes(&model.list_usable_ids(), 77);
+
+        for zone in [0, 2] {
+            model.add_node(zone);
+            model.run_until_idle();
+            for (_, entry) in model.map.list_shards() {
+                assert_eq!(model.count_spare_zones(entry.replicas.iter().copied()), 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn relieves_the_full_nodes_of_zones_that_were_shrunk_one_after_the_other() {
+    let mut model = Model::new(0, 9, 3, 3, 32);
+    for node_id in [NodeId(1), NodeId(2)] {
+        model.set_state(node_id, NodeState::Draining);
+        model.run_until_idle();
+        model.remove_empty_nodes();
+    }
+    let previous_counts = model.map.count_replicas();
+    let node_ids = [4, 5, 7, 8].map(NodeId);
+    model.fill_nodes(&node_ids, 79);
+
+    model.run_until_idle();
+
+    let counts = model.map.count_replicas();
+    assert!(node_ids.iter().all(|id| counts[id] < previous_counts[id]));
 }
 
 #[test]

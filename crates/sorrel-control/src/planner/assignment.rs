@@ -15,6 +15,7 @@ use super::fullness::{
     list_shard_cell_counts,
 };
 use super::pod_shares::assign_shards;
+use super::shrunken_zones::list_shrunken_zones;
 use super::survey::Liveness;
 use sorrel_relay::map::{ClusterMap, MovePhase, PodId, find_most_common};
 
@@ -187,7 +188,11 @@ impl<'survey> Assignment<'survey> {
                 shards: BTreeSet::new(),
             });
         }
-        reduced_zones.extend(list_shrunken_zones(map).filter_map(|zone| zones.get(zone)));
+        reduced_zones.extend(
+            list_shrunken_zones(map)
+                .into_iter()
+                .filter_map(|zone| zones.get(zone)),
+        );
         let cell_counts = list_shard_cell_counts(map, &survey.statuses);
         let mut shards = Vec::new();
         for (shard_index, (shard_id, entry)) in map.list_shards().enumerate() {
@@ -621,18 +626,4 @@ impl<'survey> Assignment<'survey> {
         node.pod.is_none()
             || (self.survey.stalled_transfers).contains(&(shard.shard_id, node.node_id))
     }
-}
-
-/// Iterates over the zones from which a node with a pod was removed, and which have fewer nodes than another.
-fn list_shrunken_zones(map: &ClusterMap) -> impl Iterator<Item = &String> {
-    let mut node_counts = BTreeMap::<_, usize>::new();
-    for (_, node) in map.list_nodes().filter(|(_, node)| node.pod.is_some()) {
-        *node_counts.entry(&node.zone).or_default() += 1;
-    }
-    let max_count = node_counts.values().copied().max();
-    let removed = map.list_removed_ids().filter_map(|id| map.find_node(id));
-    (removed
-        .filter(|node| node.pod.is_some())
-        .map(|node| &node.zone))
-    .filter(move |zone| node_counts.get(zone).copied() < max_count)
 }

@@ -9,6 +9,7 @@ mod fullness;
 mod pod_shares;
 mod progress;
 mod schedule;
+mod shrunken_zones;
 mod survey;
 
 pub use assignment::{Plan, PlannedMove, plan_moves, plan_surveyed_moves};
