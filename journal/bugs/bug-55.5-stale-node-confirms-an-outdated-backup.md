@@ -6,6 +6,9 @@
 
 **Cause.** `check_authority` counts only refusals, and the majority rule applies only once there is one.
 
-**Fix.** Open. The command could require answers from most nodes.
+**Fix.** If any node answers, a new `start` needs answers from most of those that are not declared lost. Other commands only warn, because they must work during an outage.
+Without any answer `start` still works, with a warning, since a relay whose machines are all lost must be able to replace leaked keys. The offline key file then exposes an outdated backup.
 
-**Test.** `test_backup_beside_stale_node.py`, an expected failure.
+**Cost.** After the loss of most nodes, `recover` must precede the rotation.
+
+**Test.** `test_backup_beside_stale_node.py`.

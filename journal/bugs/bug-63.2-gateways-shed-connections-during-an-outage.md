@@ -8,4 +8,7 @@
 
 **Fix.** A gateway sheds nothing while a fifth of its nodes, and at least two, are unreachable. The first version also counted one node of three, and a model then showed that a restarted gateway got no connections. Balancing after a restart waits for that to end.
 
-**Test.** `sheds_no_connection_while_a_fifth_of_the_nodes_is_unreachable` in `sorrel-gateway`.
+With one node per zone that rule never applied. So one node of up to five counts too, while the node that answers the gateway's query has not heard from some gateway for 6 s per node.
+A removed gateway counts as silent until that node restarts, which only matters while a node is down.
+
+**Tests.** `sheds_no_connection_while_a_fifth_of_the_nodes_is_unreachable` in `sorrel-gateway`, and `reports_a_silent_gateway_until_a_process_with_its_id_returns` in `sorrel-control`.

@@ -2,7 +2,6 @@
 
 import signal
 
-import pytest
 from harness.cluster import Cluster
 from harness.operator import copy_directory
 from harness.processes import require_condition
@@ -15,7 +14,6 @@ def restart_running_processes(cluster):
     require_condition(lambda: all(map(cluster.is_healthy, names)), "a process is unhealthy")
 
 
-@pytest.mark.known_issue("55.5")
 def test_outdated_backup_is_not_confirmed_by_one_node_of_three(root, has_trigger):
     """Nodes 0 and 1 are down. The trigger is that node-2 runs with its old files."""
     cluster = Cluster(root, options=["--shards", 8]).start_all()
@@ -36,4 +34,5 @@ def test_outdated_backup_is_not_confirmed_by_one_node_of_three(root, has_trigger
 
     result = cluster.run_command("rotate-root", "start", check=False)
 
-    assert result.returncode or "warning" in result.stderr, result.stderr
+    assert result.returncode == has_trigger
+    assert ("only 1 of" if has_trigger else "warning: no node answers") in result.stderr

@@ -1,15 +1,20 @@
 """`rotate-root` after a leak of the operator's directory, beside the other procedures."""
 
+import base64
+import re
 import shutil
 import signal
+import socket
+import ssl
 import tomllib
 
 import pytest
 from harness.cluster import PORT, Cluster
-from harness.devices import Device, create_group
+from harness.devices import Device, Session, create_group, sync_devices
 from harness.isolation import run_ip_commands
 from harness.operator import copy_directory, read_files, replace_token, restore_backup, truncate_url
 from harness.processes import SETUP_TIMEOUT_S, SORREL, require, require_condition, wait_until
+from harness.services import PushService
 
 
 def restart_processes(cluster):
@@ -352,7 +357,6 @@ def test_outdated_backup_is_refused_although_one_node_has_missed_the_rotation(ro
     assert "another certificate authority" in result.stderr
 
 
-@pytest.mark.known_issue("43.3")
 def test_root_rotation_replaces_the_keys_of_the_notifier(root, has_trigger):
     """The trigger is that the notifier precedes the leak."""
     cluster = Cluster(root, options=["--shards", 8])
@@ -365,4 +369,71 @@ def test_root_rotation_replaces_the_keys_of_the_notifier(root, has_trigger):
         cluster.add_notifier("https://push.example")
 
     secrets = tomllib.loads((cluster.directory / "notifier/secrets.toml").read_text())
-    assert secrets["seed"].encode() not in leaked_bytes
+    assert "previous" not in secrets
+    assert not any(secrets[key].encode() in leaked_bytes for key in ("seed", "vapid_key"))
+
+
+def test_device_is_woken_during_and_after_a_root_rotation(root, timeout_s):
+    """Its first ticket works until `finish`, and the new URL makes it renew that ticket."""
+    service, cluster = PushService(), Cluster(root, options=["--shards", 8])
+    cluster.add_notifier(service.origin)
+    laptop, phone = create_group(cluster.start_all(), "laptop phone")
+    phone.run_command("set-push", "--web-push", f"{service.origin}/phone", "--timeout=120s")
+
+    def assert_phone_is_woken():
+        sync_devices([phone, laptop], 2)
+        service.paths.clear()
+        session = Session(laptop)
+        session.send_blob(b"note")
+        assert wait_until(lambda: service.paths, timeout_s)
+        session.kill_process()
+
+    url = cluster.run_command("rotate-root", "start").stdout
+    restart_processes(cluster)
+    assert_phone_is_woken()
+
+    for device in (laptop, phone):
+        device.run_command("set-relay", "--relay", url)
+    sync_devices([phone])
+    run_step(cluster, "rotate-root", "finish")
+    restart_processes(cluster)
+    assert_phone_is_woken()
+
+
+def load_server_context(credentials_file, copy_file):
+    """OpenSSL reads an Ed25519 key only as version 1 of PKCS #8, so `copy_file` gets that form."""
+    header, key_text, remainder = re.split(
+        r"(?<=KEY-----\n)(.*?)(?=-----END)",
+        credentials_file.read_text(),
+        maxsplit=1,
+        flags=re.DOTALL,
+    )
+    key = bytes.fromhex("302e020100300506032b657004220420") + base64.b64decode(key_text)[16:48]
+    copy_file.write_text(header + base64.encodebytes(key).decode() + remainder)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(copy_file)
+    return context
+
+
+@pytest.mark.known_issue("18.4")
+def test_device_refuses_a_replaced_gateway_certificate(root, has_trigger):
+    """The trigger is that the device has yet to get the new URL."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    [phone] = create_group(cluster, "phone")
+    context = load_server_context(cluster.directory / "gateway-0/tls.pem", root / "copy.pem")
+    new_url = cluster.run_command("rotate-root", "start").stdout
+    complete_root_rotation(cluster)
+    url = cluster.url if has_trigger else new_url
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(SETUP_TIMEOUT_S)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        phone.run_command("set-relay", "--relay", url.replace(url.split("/")[2], address))
+        Session(phone)
+        with listener.accept()[0] as connection:
+            try:
+                request = context.wrap_socket(connection, server_side=True).recv(4096)
+            except OSError:
+                request = b""
+
+    assert b"Authorization" not in request

@@ -160,7 +160,6 @@ def test_lost_node_that_returns_refuses_a_revoked_gateway(root, has_trigger):
     assert_removed_gateway_serves_nothing(cluster, phone)
 
 
-@pytest.mark.known_issue("18.4")
 def test_listed_gateway_with_an_old_file_does_not_serve_a_revoked_token(root, has_trigger):
     cluster = Cluster(root).start_all()
     phone, _ = create_group(cluster, "phone laptop")
@@ -176,6 +175,8 @@ def test_listed_gateway_with_an_old_file_does_not_serve_a_revoked_token(root, ha
         cluster.start_processes("gateway-0")
 
     assert_send_is_refused(phone, "does not accept the access token")
+    assert cluster.is_healthy("gateway-0") != has_trigger
+    assert ("has an old file" in cluster.run_command("status").stderr) == has_trigger
 
 
 @pytest.mark.known_issue("18.5")

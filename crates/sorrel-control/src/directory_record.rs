@@ -28,6 +28,9 @@ pub struct DirectoryRecord {
     /// The rates and the maintenance pause.
     #[serde(default)]
     pub tuning: Tuning,
+    /// No gateway accepts one of these access tokens, even if its file has it.
+    #[serde(default)]
+    pub revoked_token_digests: BTreeSet<String>,
 }
 
 /// Addresses that an operator has set. The greater of two values is the later one.
@@ -51,6 +54,7 @@ impl DirectoryRecord {
     /// Adds the decisions of `other`.
     pub fn merge(&mut self, other: Self) {
         (self.revoked_certificate_digests).extend(other.revoked_certificate_digests);
+        (self.revoked_token_digests).extend(other.revoked_token_digests);
         self.public_address = other.public_address.max(self.public_address.clone());
         self.notifier_address = other.notifier_address.max(self.notifier_address.clone());
         self.tuning = other.tuning.max(self.tuning);
@@ -95,6 +99,10 @@ impl StoredRecord {
 
     pub fn is_revoked(&self, certificate_digest: &str) -> bool {
         (self.record.borrow().revoked_certificate_digests).contains(certificate_digest)
+    }
+
+    pub fn list_revoked_token_digests(&self) -> BTreeSet<String> {
+        self.record.borrow().revoked_token_digests.clone()
     }
 
     /// Also completes when `self` is dropped.

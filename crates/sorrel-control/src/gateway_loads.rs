@@ -19,17 +19,24 @@ pub type GatewayKey = (u32, u32);
 
 /// The last load of each gateway process, and when it arrived.
 #[derive(Default)]
-pub struct GatewayLoads(BTreeMap<GatewayKey, (GatewayLoad, Instant)>);
+pub struct GatewayLoads {
+    loads: BTreeMap<GatewayKey, (GatewayLoad, Instant)>,
+    /// The last arrival for each gateway ID. It does not expire, because an outage can last.
+    arrival_times: BTreeMap<u32, Instant>,
+}
 
 impl GatewayLoads {
     /// Returns the mean connection count, if another gateway that has started recently is below it.
     pub fn record_load(&mut self, key: GatewayKey, load: GatewayLoad, now: Instant) -> Option<u32> {
-        self.0.retain(|_, (_, time)| now - *time < MAX_LOAD_AGE);
-        if self.0.len() < MAX_GATEWAY_COUNT || self.0.contains_key(&key) {
-            self.0.insert(key, (load, now));
+        self.loads.retain(|_, (_, time)| now - *time < MAX_LOAD_AGE);
+        if self.loads.len() < MAX_GATEWAY_COUNT || self.loads.contains_key(&key) {
+            self.loads.insert(key, (load, now));
+        }
+        if self.arrival_times.len() < MAX_GATEWAY_COUNT || self.arrival_times.contains_key(&key.0) {
+            self.arrival_times.insert(key.0, now);
         }
         let max_age = Duration::from_secs(load.max_age_s.into());
-        let loads = (self.0.iter()).filter(|(_, (_, time))| now - *time <= max_age);
+        let loads = (self.loads.iter()).filter(|(_, (_, time))| now - *time <= max_age);
         let mut loads = loads.map(|(id, (load, _))| (*id, load));
         let counts = loads
             .clone()
@@ -41,6 +48,11 @@ impl GatewayLoads {
             id != key && load.uptime_s < MAX_UPTIME_S && load.connection_count < mean_count
         });
         has_underused_gateway.then_some(mean_count)
+    }
+
+    /// Returns whether no process of a known gateway has sent a load within `max_age_s`.
+    pub fn has_silent_gateway(&self, max_age_s: u32, now: Instant) -> bool {
+        (self.arrival_times.values()).any(|time| (now - *time).as_secs() >= max_age_s.into())
     }
 }
 
@@ -54,6 +66,18 @@ mod tests {
             uptime_s,
             max_age_s: 20,
         }
+    }
+
+    #[test]
+    fn reports_a_silent_gateway_until_a_process_with_its_id_returns() {
+        let (mut loads, start) = (GatewayLoads::default(), Instant::now());
+        loads.record_load((0, 0), create_load(100, 5), start);
+        assert!(!loads.has_silent_gateway(20, start + Duration::from_secs(19)));
+        let now = start + 2 * MAX_LOAD_AGE;
+        loads.record_load((1, 0), create_load(100, 5), now);
+        assert!(loads.has_silent_gateway(20, now));
+        loads.record_load((0, 1), create_load(100, 5), now);
+        assert!(!loads.has_silent_gateway(20, now));
     }
 
     #[test]

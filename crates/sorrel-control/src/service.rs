@@ -43,13 +43,15 @@ impl ControlPlane {
             if report.key_epoch > self.get_newest_key_epoch() {
                 self.later_key_announced.notify_one();
             }
-            let mean_count = (self.lock_activity().gateway_loads).record_load(
+            let (key, now) = (
                 (report.gateway_id, report.process_nonce),
-                load,
                 tokio::time::Instant::now(),
             );
+            let mean_count = (self.lock_activity().gateway_loads).record_load(key, load, now);
+            let has_silent_gateway =
+                (self.lock_activity().gateway_loads).has_silent_gateway(load.max_age_s, now);
             self.lock_activity().record_gateway(report);
-            let answer = self.build_node_list(node_list, mean_count);
+            let answer = self.build_node_list(node_list, mean_count, has_silent_gateway);
             return sender.send_frame(&answer).await.ok();
         }
         let request = codec::decode(message).ok()?;
@@ -64,6 +66,7 @@ impl ControlPlane {
         &self,
         query: NodeListQuery,
         mean_connection_count: Option<u32>,
+        has_silent_gateway: bool,
     ) -> NodeListAnswer {
         let (map, topology) = self.core.get_map_and_topology();
         let node_ids = topology.list_gateway_nodes(query.gateway_index);
@@ -73,7 +76,10 @@ impl ControlPlane {
             map_version: map.find_group().map(|_| map.get_version().0),
             nodes: (!is_known).then_some(nodes),
             mean_connection_count,
+            has_silent_gateway,
             removed_node_ids: self.added_nodes.list_removed_ids(),
+            revoked_token_digests: (!self.is_record_outdated())
+                .then(|| self.directory_record.list_revoked_token_digests()),
         }
     }
 

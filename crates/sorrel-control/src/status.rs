@@ -210,6 +210,13 @@ impl ClusterStatus {
             .count()
     }
 
+    /// Returns whether most of the nodes that are not declared lost have answered.
+    pub fn has_majority_of_answers(&self) -> bool {
+        let nodes = self.nodes.iter().filter(|node| !node.is_lost);
+        let answer_count = nodes.clone().filter(|node| node.status.is_some()).count();
+        2 * answer_count > nodes.count()
+    }
+
     /// Returns the nodes that run with a certificate authority that the operator's credentials lack.
     pub fn list_untrusted_ids(&self) -> Vec<NodeId> {
         let nodes =

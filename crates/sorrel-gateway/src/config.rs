@@ -1,5 +1,6 @@
 //! The gateway's configuration file.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
@@ -35,6 +36,9 @@ pub struct GatewayConfig {
     pub credentials_file: PathBuf,
     /// A device needs one of them. List two during a rotation.
     pub access_tokens: Vec<AccessToken>,
+    /// The digests of the tokens that the nodes have reported as revoked.
+    #[serde(skip)]
+    pub revoked_token_digests: BTreeSet<String>,
     /// Sent to every device.
     #[serde(with = "relay_key_text")]
     pub relay_key: SignedRelayKey,
@@ -231,6 +235,13 @@ pub struct Timeouts {
 }
 
 impl GatewayConfig {
+    /// Returns `access_tokens` without the revoked ones.
+    pub(crate) fn list_accepted_tokens(&self) -> Vec<AccessToken> {
+        let tokens = self.access_tokens.iter().cloned();
+        (tokens.filter(|token| !self.revoked_token_digests.contains(&token.compute_digest())))
+            .collect()
+    }
+
     /// Returns the keys that differ in `other`, and that a reload does not apply.
     pub(crate) fn list_restart_keys(&self, other: &Self) -> Vec<&'static str> {
         let get_web_address = |config: &Self| config.web.as_ref().map(|web| web.listen);

@@ -168,18 +168,15 @@ impl Connector {
     async fn run_handshake(&self, admitted: Admitted) -> Result<Established, &'static str> {
         let stream = TcpStream::from_std(admitted.stream).map_err(|_| "handshake")?;
         let config = Arc::clone(&self.config.borrow());
+        let access_tokens = config.list_accepted_tokens();
         let handshake = async {
             match admitted.protocol {
-                Protocol::Device => {
-                    self.acceptor
-                        .accept_device(stream, &config.access_tokens)
-                        .await
-                }
+                Protocol::Device => self.acceptor.accept_device(stream, &access_tokens).await,
                 Protocol::Web => {
                     let max_ping_interval = config.timeouts.get_max_ping_interval();
                     (config
                         .web_acceptor
-                        .accept(stream, &config.access_tokens, max_ping_interval))
+                        .accept(stream, &access_tokens, max_ping_interval))
                     .await
                 }
             }

@@ -1,5 +1,5 @@
-//! Follows the cluster's node list by asking one node at a time, and reports the gateway's settings
-//! and load with each query.
+//! Follows the cluster's node list and its revoked tokens by asking one node at a time, and reports the
+//! gateway's settings and load with each query.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,9 +16,17 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{GatewayConfig, NodeAddress};
+use crate::metrics::Metrics;
 use crate::shedding::Shedder;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Devices wait for the first answer, so the interval starts at this value, and doubles.
+const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// For the same reason, this many nodes are dialed at once until then.
+const FIRST_DIAL_COUNT: usize = 4;
+
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The gateway then asks another node, because this one may be cut off from its peers.
@@ -37,7 +45,9 @@ const SEND_QUEUE_BYTES: usize = 1 << 10;
 
 pub(crate) struct Discovery {
     connector: LinkConnector,
-    config: watch::Receiver<Arc<GatewayConfig>>,
+    config: watch::Sender<Arc<GatewayConfig>>,
+    metrics: Arc<Metrics>,
+    query_interval: Duration,
     process_nonce: u32,
     shedder: Shedder,
     /// An idle link.
@@ -65,12 +75,15 @@ struct NodeLink {
 impl Discovery {
     pub fn new(
         connector: LinkConnector,
-        config: watch::Receiver<Arc<GatewayConfig>>,
+        config: watch::Sender<Arc<GatewayConfig>>,
         shedder: Shedder,
+        metrics: Arc<Metrics>,
     ) -> Self {
         Self {
             connector,
             config,
+            metrics,
+            query_interval: FIRST_QUERY_INTERVAL,
             process_nonce: rand::random(),
             shedder,
             link: None,
@@ -90,7 +103,8 @@ impl Discovery {
     /// Returns the cluster's nodes once they differ from the gateway's. Cancel safe.
     pub async fn wait_for_change(&mut self) -> Vec<NodeAddress> {
         loop {
-            sleep(QUERY_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep(self.query_interval.mul_f64(rand::random_range(0.5..1.0))).await;
+            self.query_interval = (self.query_interval * 2).min(QUERY_INTERVAL);
             if let Some(nodes) = self.query_nodes().await.and_then(|answer| answer.nodes) {
                 let nodes = nodes.into_iter();
                 return (nodes.map(|(id, address)| NodeAddress { id, address })).collect();
@@ -122,9 +136,13 @@ impl Discovery {
         }
         nodes.retain(|(node_id, _)| !self.is_ignored(*node_id));
         nodes.shuffle(&mut rand::rng());
-        for (node_id, address) in nodes.iter().take(MAX_DIALS_PER_ROUND) {
-            let Some(link) = dial_node(&self.connector, *node_id, address, QUERIES_PER_LINK).await
-            else {
+        let dial_count = if self.has_checked_tokens() {
+            1
+        } else {
+            FIRST_DIAL_COUNT
+        };
+        for batch in nodes.chunks(dial_count).take(MAX_DIALS_PER_ROUND) {
+            let Some(link) = self.dial_any_node(batch).await else {
                 self.dial_unlisted_nodes(&nodes);
                 continue;
             };
@@ -134,6 +152,41 @@ impl Discovery {
             }
         }
         None
+    }
+
+    async fn dial_any_node(&self, nodes: &[(NodeId, String)]) -> Option<NodeLink> {
+        let mut dials = JoinSet::from_iter(nodes.iter().cloned().map(|(node_id, address)| {
+            let connector = self.connector.clone();
+            async move { dial_node(&connector, node_id, &address, QUERIES_PER_LINK).await }
+        }));
+        loop {
+            if let Ok(Some(link)) = dials.join_next().await? {
+                return Some(link);
+            }
+        }
+    }
+
+    fn has_checked_tokens(&self) -> bool {
+        self.metrics.unchecked_tokens.get() == 0
+    }
+
+    /// A revocation lasts as long as the process.
+    fn revoke_tokens(&mut self, digests: &BTreeSet<String>) {
+        self.config.send_if_modified(|config| {
+            if digests.is_subset(&config.revoked_token_digests) {
+                return false;
+            }
+            let config = Arc::make_mut(config);
+            config.revoked_token_digests.extend(digests.iter().cloned());
+            if config.list_accepted_tokens() != config.access_tokens {
+                tracing::error!(
+                    "access_tokens has a revoked token, which is refused; copy config.toml from the current operator directory, and reload"
+                );
+            }
+            true
+        });
+        self.metrics.unchecked_tokens.set(0);
+        self.query_interval = QUERY_INTERVAL;
     }
 
     fn dial_unlisted_nodes(&mut self, listed_nodes: &[(NodeId, String)]) {
@@ -174,6 +227,12 @@ impl Discovery {
             load: self.shedder.sample_load(node_count, Instant::now()),
         };
         let answer = link.call_node(&query).await?;
+        // A removed node gets no further revocations.
+        if let Some(digests) = &answer.revoked_token_digests
+            && !answer.removed_node_ids.contains(&link.node_id)
+        {
+            self.revoke_tokens(digests);
+        }
         let removed_ids = answer.removed_node_ids.iter();
         (self.removed_nodes).extend(removed_ids.map(|id| (*id, Instant::now())));
         if !self.is_removed(link.node_id) {
@@ -181,10 +240,11 @@ impl Discovery {
         }
         let is_current = self.accept_version(link.node_id, &answer);
         if is_current {
-            self.shedder.apply_mean(answer.mean_connection_count);
+            self.shedder
+                .apply_mean(answer.mean_connection_count, answer.has_silent_gateway);
         }
         link.remaining_query_count -= 1;
-        if is_current && link.remaining_query_count > 0 {
+        if is_current && link.remaining_query_count > 0 && self.has_checked_tokens() {
             self.link = Some(link);
         }
         is_current.then_some(answer)

@@ -19,9 +19,10 @@ pub(crate) struct HealthState {
 }
 
 impl HealthState {
-    pub fn get_health(&self, metrics: &Metrics) -> Health {
+    pub fn get_health(&self, metrics: &Metrics, has_token: bool) -> Health {
         let is_live = !self.has_hung_worker.load(Relaxed);
-        let is_serving = !metrics.is_isolated() && metrics.unusable_relay_key.get() == 0;
+        let is_serving =
+            has_token && !metrics.is_isolated() && metrics.unusable_relay_key.get() == 0;
         let is_ready = is_live && is_serving && !self.is_stopping.load(Relaxed);
         Health {
             is_live,
@@ -64,10 +65,10 @@ mod tests {
                 start + Duration::from_secs(time_s),
             );
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let health = state.get_health(&Metrics::new());
+            let health = state.get_health(&Metrics::new(), true);
             assert!(health.is_live && !health.is_ready);
         }
         tokio::time::sleep(2 * HANG_TIMEOUT).await;
-        assert!(!state.get_health(&Metrics::new()).is_live);
+        assert!(!state.get_health(&Metrics::new(), true).is_live);
     }
 }

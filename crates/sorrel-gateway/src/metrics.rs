@@ -60,6 +60,7 @@ pub struct Metrics {
     pub low_volume_writes: AnswerCounter,
     pub subscribes: AnswerCounter,
     pub node_links: Gauge,
+    pub unchecked_tokens: Gauge,
     pub unusable_relay_key: Gauge,
     pub failed_subscribes: Counter,
     pub isolated: Gauge,
@@ -127,7 +128,7 @@ impl Default for Metrics {
 impl Metrics {
     /// Returns whether a device's connection would be useless.
     pub(crate) fn is_isolated(&self) -> bool {
-        self.node_links.get() == 0 || self.isolated.get() != 0
+        self.node_links.get() == 0 || self.unchecked_tokens.get() != 0 || self.isolated.get() != 0
     }
 
     /// Creates metrics that are all zero.
@@ -176,6 +177,7 @@ impl Metrics {
             low_volume_writes: AnswerCounter::default(),
             subscribes: AnswerCounter::default(),
             node_links: Gauge::default(),
+            unchecked_tokens: Gauge::default(),
             unusable_relay_key: Gauge::default(),
             failed_subscribes: Counter::default(),
             isolated: Gauge::default(),
@@ -227,6 +229,7 @@ impl Metrics {
             queued_writes: "Writes that waited because the nodes were overloaded",
             paced_writes: "Writes of heavy senders that waited so as not to delay the others",
             node_links: "Open node links, one per node and worker thread",
+            unchecked_tokens: "1 until a node has reported which access tokens are revoked",
             unusable_relay_key: "1 until a node has accepted the relay key, and while the nodes reject it",
             failed_subscribes: "Subscriptions that failed before their first push",
             isolated: "1 while no node that the gateway reaches can serve a mailbox",

@@ -78,18 +78,19 @@ pub async fn run_gateway(
 ) -> Result<(), GatewayError> {
     let mut hangup = signal(SignalKind::hangup())?;
     let initial_config = load_gateway_config(config_file)?;
-    let mut gateway = Gateway::start(initial_config.clone())?;
+    let metrics = Arc::new(Metrics::new());
+    // The file may be older than a revocation, so no device is admitted before `Discovery` has asked a node.
+    metrics.unchecked_tokens.set(1);
+    let mut gateway = Gateway::start_with_metrics(initial_config.clone(), Arc::clone(&metrics))?;
     tracing::info!(listen_address = %gateway.listen_address, "gateway is listening");
     let mut shutdown = pin!(shutdown);
-    let (metrics, quota) = (
-        Arc::clone(&gateway.metrics),
-        Arc::clone(&gateway.shed_quota),
-    );
-    let shedder = Shedder::new(metrics, quota, Instant::now());
+    let quota = Arc::clone(&gateway.shed_quota);
+    let shedder = Shedder::new(Arc::clone(&metrics), quota, Instant::now());
     let mut discovery = Discovery::new(
         gateway.connector.clone(),
-        gateway.config.subscribe(),
+        gateway.config.clone(),
         shedder,
+        metrics,
     );
     let mut key_probe = pin!(watch_relay_key(
         gateway.connector.clone(),
@@ -130,7 +131,14 @@ pub async fn run_gateway(
 
 impl Gateway {
     /// Binds the addresses and starts the worker threads. Call it within a Tokio runtime.
-    pub fn start(mut config: GatewayConfig) -> Result<Self, GatewayError> {
+    pub fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
+        Self::start_with_metrics(config, Arc::default())
+    }
+
+    fn start_with_metrics(
+        mut config: GatewayConfig,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, GatewayError> {
         let credentials = check_gateway_config(&config)?;
         let socket = bind_listener(config.listen_address)?;
         let web_socket = (config.web.as_ref().map(|web| bind_listener(web.listen))).transpose()?;
@@ -141,7 +149,6 @@ impl Gateway {
         config.limits.connections = config.limits.connections.min(max_connection_count);
 
         let config = Arc::new(config);
-        let metrics = Arc::new(Metrics::new());
         metrics
             .connection_limit
             .set(config.limits.connections as i64);
@@ -228,7 +235,11 @@ impl Gateway {
         gateway.listener.spawn(listener.run(socket, web_socket));
         let (registry, health) = (metrics.build_registry(), Arc::clone(&gateway.health));
         (gateway.services).spawn(Arc::clone(&health).watch_workers(context.loads));
-        let get_health = move || health.get_health(&metrics);
+        let config = gateway.config.subscribe();
+        let get_health = move || {
+            let has_token = !config.borrow().list_accepted_tokens().is_empty();
+            health.get_health(&metrics, has_token)
+        };
         (gateway.services).spawn(serve_metrics(metrics_socket, registry, get_health));
         Ok(gateway)
     }

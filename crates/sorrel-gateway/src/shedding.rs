@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use sorrel_wire::discovery::GatewayLoad;
@@ -28,7 +28,10 @@ const MAX_LOAD_AGE_S: u32 = 200;
 
 /// The connections that the workers have yet to close.
 #[derive(Default)]
-pub(crate) struct ShedQuota(AtomicUsize);
+pub(crate) struct ShedQuota {
+    count: AtomicUsize,
+    has_silent_gateway: AtomicBool,
+}
 
 pub(crate) struct Shedder {
     metrics: Arc<Metrics>,
@@ -39,11 +42,15 @@ pub(crate) struct Shedder {
 }
 
 impl ShedQuota {
+    pub fn has_silent_gateway(&self) -> bool {
+        self.has_silent_gateway.load(Relaxed)
+    }
+
     /// Returns how many connections one worker should close in its tick.
     pub fn take_share(&self) -> usize {
         const MAX_COUNT_PER_TICK: usize = 8;
         let subtract = |count: usize| (count > 0).then(|| count.saturating_sub(MAX_COUNT_PER_TICK));
-        let result = self.0.fetch_update(Relaxed, Relaxed, subtract);
+        let result = self.count.fetch_update(Relaxed, Relaxed, subtract);
         result.map_or(0, |count| count.min(MAX_COUNT_PER_TICK))
     }
 }
@@ -73,7 +80,7 @@ impl Shedder {
     }
 
     /// Takes the answer to that query.
-    pub fn apply_mean(&self, mean_count: Option<u32>) {
+    pub fn apply_mean(&self, mean_count: Option<u32>, has_silent_gateway: bool) {
         // The mean is older than the own count, and lags while all gateways gain connections.
         let own_count = self.samples.iter().map(|(_, count)| *count).min();
         let excess_count = own_count
@@ -87,7 +94,8 @@ impl Shedder {
         let count = excess_count
             .div_ceil(EXCESS_DIVISOR)
             .min(MAX_COUNT_PER_ANSWER);
-        self.quota.0.store(count as usize, Relaxed);
+        (self.quota.has_silent_gateway).store(has_silent_gateway, Relaxed);
+        self.quota.count.store(count as usize, Relaxed);
     }
 }
 
@@ -103,7 +111,7 @@ mod tests {
             now += Duration::from_secs(1);
             shedder.metrics.connections.set(own_count);
             shedder.sample_load(3, now);
-            shedder.apply_mean(mean_count);
+            shedder.apply_mean(mean_count, false);
             (0..100).map(|_| shedder.quota.take_share()).sum()
         };
         counts.map(run_second).collect()

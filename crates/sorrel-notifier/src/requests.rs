@@ -36,8 +36,9 @@ impl RequestHandler {
         let NotifierRequest::Sealed(header, sealed) = request else {
             return Reply::Ready(NotifierResponse::Key(self.keys.signed_key));
         };
-        let opened = NotifierChannel::open_request(&self.keys.private_key, header, sealed);
-        let Ok((channel, operation)) = opened else {
+        let opened = (self.keys.private_keys.iter())
+            .find_map(|key| NotifierChannel::open_request(key, header, sealed.clone()).ok());
+        let Some((channel, operation)) = opened else {
             self.metrics.count_request("malformed");
             return Reply::Ready(NotifierResponse::Malformed);
         };
@@ -85,14 +86,15 @@ impl RequestHandler {
             endpoint,
         };
         let outcome = NotifierOutcome::Registered {
-            ciphertext: self.keys.ticket_key.seal_ticket(&ticket),
+            ciphertext: self.keys.ticket_keys[0].seal_ticket(&ticket),
             renew_after: RENEW_AFTER,
         };
         Ok(("registered", Some(outcome)))
     }
 
     fn request_push(&self, ciphertext: &[u8]) -> Result<Answer, PushRejection> {
-        let ticket = (self.keys.ticket_key.open_ticket(ciphertext, get_today()))
+        let ticket = (self.keys.ticket_keys.iter())
+            .find_map(|key| key.open_ticket(ciphertext, get_today()))
             .filter(|ticket| !self.revocations.contains(ticket.id))
             .ok_or(PushRejection::InvalidTicket)?;
         match self.services.request_push(ticket.endpoint)? {

@@ -60,7 +60,7 @@ pub fn check_notifier_config(config: &NotifierConfig) -> Result<String, Notifier
     let setup = Setup::load(config)?;
     read_records(&config.revocations_file)
         .map_err(|error| build_revocation_error(config, error))?;
-    Ok(setup.keys.vapid_key.public_key)
+    Ok(setup.keys.vapid_keys[0].public_key.clone())
 }
 
 impl Notifier {
@@ -124,12 +124,13 @@ impl Setup {
             return Err(NotifierError::from_file("credentials_file", path, cause));
         }
         let secrets: NotifierSecrets = load_toml(&config.secrets_file)?;
-        let keys = (secrets.decode_keys()).map_err(|cause| {
+        let is_overlapping = credentials.list_trust_anchors().len() > 1;
+        let keys = (secrets.decode_keys(is_overlapping)).map_err(|cause| {
             NotifierError::from_file("secrets_file", &config.secrets_file, cause)
         })?;
         let metrics = Arc::new(Metrics::new());
         Ok(Self {
-            services: PushServices::new(config, &keys.vapid_key, &metrics)?,
+            services: PushServices::new(config, &keys.vapid_keys, &metrics)?,
             credentials,
             keys,
             metrics,

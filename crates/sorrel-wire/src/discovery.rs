@@ -44,7 +44,7 @@ pub struct GatewayReport {
     pub version: String,
     /// The generation of the relay key that it announces.
     pub key_epoch: u32,
-    /// The digests of the access tokens that it accepts, oldest first.
+    /// The digests of the access tokens in its file, oldest first.
     pub token_digests: Vec<String>,
     /// The CAs that it trusts and presents, newest first, as relay URLs name them.
     pub trust_anchors: Vec<String>,
@@ -71,8 +71,12 @@ pub struct NodeListAnswer {
     pub nodes: Option<Vec<(NodeId, String)>>,
     /// The mean of the gateways' connections, while one that has started recently is below it.
     pub mean_connection_count: Option<u32>,
+    /// A gateway that the node has heard from has sent no load within [`GatewayLoad::max_age_s`].
+    pub has_silent_gateway: bool,
     /// The nodes that were removed in any history of the map.
     pub removed_node_ids: BTreeSet<NodeId>,
+    /// The access tokens that no gateway may accept, or `None` if the node may have missed a revocation.
+    pub revoked_token_digests: Option<BTreeSet<String>>,
 }
 
 impl NodeListQuery {

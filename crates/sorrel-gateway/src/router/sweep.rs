@@ -50,7 +50,7 @@ impl Router {
         self.notifier.is_configured = config.notifier_address.is_some();
         let previous_terms = self.build_terms_frame();
         self.credit_policy.clone_from(&config.credit_policy);
-        self.access_tokens.clone_from(&config.access_tokens);
+        self.access_tokens = config.list_accepted_tokens();
         self.sweep.version += 1;
         if self.build_terms_frame() != previous_terms {
             self.sweep.terms_version = self.sweep.version;

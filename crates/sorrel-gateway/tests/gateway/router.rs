@@ -132,7 +132,7 @@ async fn sheds_a_connection_only_without_an_open_write() {
     let (id, now) = (harness.connection_id, harness.now);
     let shed_connection = |router: &mut Router| {
         while router.pop_message(id, now).is_some() {}
-        router.shed_connections(1);
+        router.shed_connections(1, false);
         router.poll_directive(id, now)
     };
     harness.send(1, create_write(0, 10));
@@ -228,12 +228,20 @@ async fn confirms_short_writes_ahead_of_greedy_connections() {
 
 #[tokio::test]
 async fn sheds_no_connection_while_a_fifth_of_the_nodes_is_unreachable() {
-    for (node_count, paused_count, is_closed) in [(3, 1, true), (10, 1, true), (10, 2, false)] {
+    for (node_count, paused_count, has_silent_gateway, is_closed) in [
+        (3, 0, true, true),
+        (3, 1, false, true),
+        (3, 1, true, false),
+        (10, 1, true, true),
+        (10, 2, false, false),
+        (15, 2, false, true),
+        (15, 3, false, false),
+    ] {
         let mut harness = VirtualRouter::start(&vec![0; node_count]).await;
         let id = harness.connect();
         (0..paused_count).for_each(|index| harness.pause_node(index, Duration::from_secs(60)));
         harness.run_ticks(1_200);
-        harness.router.shed_connections(1);
+        harness.router.shed_connections(1, has_silent_gateway);
         let directive = harness.poll_directive(id);
         assert_eq!(matches!(directive, Directive::Close(_)), is_closed);
     }

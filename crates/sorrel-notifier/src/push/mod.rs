@@ -63,11 +63,11 @@ pub(crate) struct PushServices {
 impl PushServices {
     pub fn new(
         config: &NotifierConfig,
-        vapid_key: &VapidKey,
+        vapid_keys: &[VapidKey],
         metrics: &Arc<Metrics>,
     ) -> Result<Self, NotifierError> {
         let (limits, ca_file) = (config.limits, config.ca_file.as_deref());
-        let web_push = WebPush::new(&config.web_push, vapid_key, ca_file)?;
+        let web_push = WebPush::new(&config.web_push, vapid_keys, ca_file)?;
         let apns = config.apns.as_ref().map(|apns| Apns::new(apns, ca_file));
         let fcm = config.fcm.as_ref().map(|fcm| Fcm::new(fcm, ca_file));
         Ok(Self {

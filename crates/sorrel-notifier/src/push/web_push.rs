@@ -7,12 +7,12 @@ use std::sync::Mutex;
 use data_encoding::BASE64URL_NOPAD;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use reqwest::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, RequestBuilder, StatusCode, Url};
 use serde_json::json;
 use sorrel_wire::notifier::{PushRejection, WebPushKeys};
 use web_push_native::p256::PublicKey;
 
-use super::http::{build_client, send_request};
+use super::http::{Response, build_client, send_request};
 use super::origins::{AllowedOrigin, parse_http_url};
 use super::{
     Attempt, COLLAPSE_KEY, PushService, TIME_TO_LIVE_S, derive_endpoint_key, get_unix_time_s,
@@ -39,10 +39,10 @@ const MAX_CACHED_TOKENS: usize = 1024;
 pub(crate) struct WebPush {
     client: Client,
     config: WebPushConfig,
-    signing_key: EncodingKey,
-    public_key: String,
-    /// The `Authorization` header, by origin and period.
-    authorizations: Mutex<HashMap<(String, u64), String>>,
+    /// The VAPID keys with their public keys, the current one first.
+    signing_keys: Vec<(EncodingKey, String)>,
+    /// The `Authorization` header, by origin, period and key index.
+    authorizations: Mutex<HashMap<(String, u64, usize), String>>,
 }
 
 pub(crate) struct Subscription {
@@ -53,20 +53,41 @@ pub(crate) struct Subscription {
 impl WebPush {
     pub fn new(
         config: &WebPushConfig,
-        vapid_key: &VapidKey,
+        vapid_keys: &[VapidKey],
         ca_file: Option<&Path>,
     ) -> Result<Self, NotifierError> {
         let destinations = config.allowed_origins.iter().map(AllowedOrigin::get_url);
         Ok(Self {
             client: build_client(Client::builder(), destinations, ca_file)?,
             config: config.clone(),
-            signing_key: EncodingKey::from_ec_der(&vapid_key.pkcs8),
-            public_key: vapid_key.public_key.clone(),
+            signing_keys: (vapid_keys.iter())
+                .map(|key| (EncodingKey::from_ec_der(&key.pkcs8), key.public_key.clone()))
+                .collect(),
             authorizations: Mutex::default(),
         })
     }
 
-    fn get_authorization(&self, url: &Url) -> String {
+    fn build_request(
+        &self,
+        Subscription { url, keys }: &Subscription,
+        key_index: usize,
+    ) -> RequestBuilder {
+        let request = (self.client.post(url.clone()))
+            .header(AUTHORIZATION, self.get_authorization(url, key_index))
+            .header("TTL", TIME_TO_LIVE_S)
+            .header("Urgency", "high")
+            .header("Topic", COLLAPSE_KEY);
+        match keys {
+            Some((public_key, secret)) => request
+                .header(CONTENT_ENCODING, "aes128gcm")
+                .header(CONTENT_TYPE, "application/octet-stream")
+                .body(encrypt_message(public_key, secret)),
+            None => request.header(CONTENT_LENGTH, 0),
+        }
+    }
+
+    fn get_authorization(&self, url: &Url, key_index: usize) -> String {
+        let (signing_key, public_key) = &self.signing_keys[key_index];
         let mut cache = self.authorizations.lock().expect("signing does not panic");
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
@@ -74,16 +95,16 @@ impl WebPush {
         let key = (
             url.origin().ascii_serialization(),
             get_unix_time_s() / TOKEN_PERIOD_S,
+            key_index,
         );
-        let authorization = cache.entry(key).or_insert_with_key(|(origin, period)| {
+        let authorization = cache.entry(key).or_insert_with_key(|(origin, period, _)| {
             let mut claims = json!({"aud": origin, "exp": (period + 2) * TOKEN_PERIOD_S});
             if let Some(contact) = &self.config.contact {
                 claims["sub"] = contact.as_str().into();
             }
-            let token =
-                jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &self.signing_key);
+            let token = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, signing_key);
             let token = token.expect("the key was checked when it was loaded");
-            format!("vapid t={token}, k={}", self.public_key)
+            format!("vapid t={token}, k={public_key}")
         });
         authorization.clone()
     }
@@ -108,20 +129,15 @@ impl PushService for WebPush {
         Ok((key, Subscription { url, keys }))
     }
 
-    async fn send_push(&self, Subscription { url, keys }: &Subscription) -> Attempt {
-        let request = (self.client.post(url.clone()))
-            .header(AUTHORIZATION, self.get_authorization(url))
-            .header("TTL", TIME_TO_LIVE_S)
-            .header("Urgency", "high")
-            .header("Topic", COLLAPSE_KEY);
-        let request = match keys {
-            Some((public_key, secret)) => request
-                .header(CONTENT_ENCODING, "aes128gcm")
-                .header(CONTENT_TYPE, "application/octet-stream")
-                .body(encrypt_message(public_key, secret)),
-            None => request.header(CONTENT_LENGTH, 0),
-        };
-        match send_request(request).await {
+    async fn send_push(&self, subscription: &Subscription) -> Attempt {
+        let mut result = send_request(self.build_request(subscription, 0)).await;
+        // A subscription accepts only the key that it was made with (RFC 8292, section 4.2). Apple's
+        // service answers another with 400.
+        let is_refused = |response: &Response| matches!(response.status.as_u16(), 400 | 401 | 403);
+        if self.signing_keys.len() > 1 && result.as_ref().is_ok_and(is_refused) {
+            result = send_request(self.build_request(subscription, 1)).await;
+        }
+        match result {
             Ok(response) => {
                 let result = match response.status {
                     StatusCode::GONE => Some(PushResult::Gone),

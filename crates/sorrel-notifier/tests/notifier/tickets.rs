@@ -1,11 +1,14 @@
 //! Revocation, and who may send requests.
 
 use sorrel_net::Role;
+use sorrel_net::config::{load_toml, save_toml};
+use sorrel_notifier::{NotifierSecrets, check_notifier_config};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::notifier::{
     NotifierChannel, NotifierOperation, NotifierRequest, NotifierResponse, TicketId,
 };
-use sorrel_wire::relay_key::RelayPrivateKey;
+use sorrel_wire::relay_key::{RelayPrivateKey, RelaySigner};
+use sorrel_wire::signature::SigningKey;
 
 use crate::harness::*;
 use crate::push_server::PushServer;
@@ -58,4 +61,46 @@ async fn answers_bad_requests_and_serves_only_gateways() {
         let mut harness = deployment.start_with_peer(role).await;
         assert_eq!(harness.send_request(NotifierRequest::GetKey).await, None);
     }
+}
+
+#[tokio::test]
+async fn accepts_the_previous_keys_only_during_a_root_rotation() {
+    let mut server = PushServer::start().await;
+    let mut deployment = Deployment::create(&server);
+    let mut harness = deployment.start().await;
+    let ticket = harness
+        .register(build_web_endpoint(&server.origin, "a"))
+        .await;
+    let previous_vapid_key = check_notifier_config(&deployment.config).unwrap();
+    drop(harness);
+
+    let path = deployment.config.secrets_file.clone();
+    let mut secrets: NotifierSecrets = load_toml(&path).unwrap();
+    secrets.rotate_keys(&RelaySigner {
+        key: SigningKey::from_seed(&[2; 32]),
+        previous_key: Some(create_signing_key()),
+    });
+    save_toml(&path, &secrets).unwrap();
+    let save_credentials = |deployment: &Deployment| {
+        let credentials = deployment
+            .authority
+            .issue_credentials(Role::Notifier)
+            .unwrap();
+        std::fs::write(&deployment.config.credentials_file, credentials.to_pem()).unwrap();
+    };
+    deployment.authority = deployment.authority.generate_successor().unwrap();
+    save_credentials(&deployment);
+    let mut harness = deployment.start().await;
+    assert_eq!(harness.wake(&ticket).await, ACCEPTED);
+    for (status, is_previous) in [(403, false), (201, true)] {
+        let request = server.receive_request().await;
+        let authorization = request.get_header("authorization");
+        assert_eq!(authorization.ends_with(&previous_vapid_key), is_previous);
+        request.answer(status, serde_json::Value::Null);
+    }
+    drop(harness);
+
+    deployment.authority = deployment.authority.remove_predecessor();
+    save_credentials(&deployment);
+    assert_eq!(deployment.start().await.wake(&ticket).await, INVALID_TICKET);
 }

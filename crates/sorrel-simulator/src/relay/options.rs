@@ -163,6 +163,7 @@ impl ClusterOptions {
             proxy_protocol: false,
             credits_file: None,
             credit_policy: None,
+            revoked_token_digests: Default::default(),
             web: None,
             web_acceptor: Default::default(),
             exempt_networks: Vec::new(),

@@ -21,6 +21,18 @@ impl<S: Storage> Device<S> {
         })
     }
 
+    /// Renews the wake ticket, if there is one. Call it when the relay's verifying key changes, because the
+    /// notifier's keys are replaced with it.
+    pub fn renew_wake_ticket(&mut self) -> Result<(), DeviceError> {
+        self.committed.is_idle = false;
+        self.transact(|components, context| {
+            components
+                .registration
+                .request_renewal(context.timers.get_now());
+            Ok(())
+        })
+    }
+
     /// Returns the state of the push endpoint after the last commit.
     pub fn get_push_state(&self) -> PushState {
         self.committed.push_state

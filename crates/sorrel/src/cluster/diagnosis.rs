@@ -27,6 +27,8 @@ pub(super) async fn compare_directory(layout: &Layout) -> Result<ClusterStatus> 
     let status = query_own_cluster(layout).await?;
     if status.map.is_none() {
         print_note("warning: no node answers, so the directory was not compared with the cluster");
+    } else if !status.has_majority_of_answers() {
+        print_note("warning: most nodes do not answer, so the directory may be outdated");
     }
     check_staleness(layout, &status).await?;
     Ok(status)
@@ -82,7 +84,11 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
             ));
         }
         let mut digests = report.token_digests.iter();
-        if digests.any(|digest| summary.revoked_token_digests.contains(digest)) {
+        if (digests.clone()).any(|digest| summary.record.revoked_token_digests.contains(digest)) {
+            warnings.push(format!(
+                "gateway-{gateway_id} has an old file, whose access token was revoked"
+            ));
+        } else if digests.any(|digest| summary.revoked_token_digests.contains(digest)) {
             warnings.push(format!(
                 "gateway-{gateway_id} still accepts a replaced access token"
             ));

@@ -133,6 +133,7 @@ impl Layout {
             aperture: Default::default(),
             credits_file: None,
             credit_policy: None,
+            revoked_token_digests: Default::default(),
             web: None,
             web_acceptor: Default::default(),
             exempt_networks: sorrel_gateway::list_loopback_networks(),

@@ -54,17 +54,20 @@ impl Layout {
         Ok(())
     }
 
-    /// Succeeds once every node refuses the certificates of the removed gateways.
-    pub async fn revoke_removed_certificates(&mut self) -> Result<()> {
-        let revoked_digests = &mut self.summary.record.revoked_certificate_digests;
-        revoked_digests.append(&mut self.summary.removed_certificate_digests);
-        if revoked_digests.is_empty() {
+    /// Succeeds once every node refuses the certificates of the removed gateways, and tells the others which
+    /// tokens were replaced.
+    pub async fn revoke_credentials(&mut self) -> Result<()> {
+        let record = &mut self.summary.record;
+        (record.revoked_certificate_digests).append(&mut self.summary.removed_certificate_digests);
+        (record.revoked_token_digests).extend(self.summary.revoked_token_digests.iter().cloned());
+        if record.revoked_certificate_digests.is_empty() && record.revoked_token_digests.is_empty()
+        {
             return Ok(());
         }
         let node_ids = self.publish_record().await?;
         ensure!(
             node_ids.is_empty(),
-            "node_ids={node_ids:?} may still accept a removed gateway, which has an old token; \
+            "node_ids={node_ids:?} may still serve a gateway that has an old token; \
              start or remove them, and set state_directory if their credentials are read-only"
         );
         Ok(())
@@ -111,6 +114,12 @@ impl Layout {
                 "it lacks notifier_address={:?}",
                 record.notifier_address.addresses
             ))
+        } else if (record
+            .revoked_token_digests
+            .difference(&own_record.revoked_token_digests))
+        .any(|digest| !self.summary.revoked_token_digests.contains(digest))
+        {
+            Some("it lacks the revocation of an access token".to_owned())
         } else {
             (record.revoked_certificate_digests != own_record.revoked_certificate_digests)
                 .then(|| "it lacks the removal of a gateway".to_owned())

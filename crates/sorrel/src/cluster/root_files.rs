@@ -64,7 +64,7 @@ impl Layout {
         self.save_authority(&self.load_authority()?.remove_predecessor())
     }
 
-    /// Gives each `tls.pem` the authorities of `ca.pem`, and the notifier the matching signatures. The
+    /// Gives each `tls.pem` the authorities of `ca.pem`, and the notifier the matching keys. The
     /// gateways get theirs from [`Self::save_shared_secrets`].
     pub fn update_root_files(&self) -> Result<()> {
         let authority = self.load_authority()?;
@@ -94,7 +94,7 @@ impl Layout {
                 .filter(|path| path.exists())
                 .unwrap_or(own_path);
             let mut secrets: NotifierSecrets = load_toml(&path)?;
-            secrets.sign_key(&self.load_signer()?);
+            secrets.rotate_keys(&self.load_signer()?);
             save_toml(&path, &secrets)?;
         }
         Ok(())

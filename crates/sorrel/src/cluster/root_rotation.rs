@@ -53,9 +53,24 @@ pub(super) async fn rotate_root(
     match (step, previous) {
         (RootStep::Start, None) => {
             let root_file = load_root_file(layout, status, root_key_file)?;
+            // The few that answer may have missed the same rotation as the directory.
+            ensure!(
+                status.map.is_none() || status.has_majority_of_answers() || previous_file.exists(),
+                "only {} of node_count={} answer, which does not show that {:?} is current; start \
+                 the others, or run `sorrel cluster recover` if they are gone for good",
+                status.count_answers(),
+                status.nodes.len(),
+                layout.get_directory()
+            );
             (add_new_keys(layout, root_file, root_key_file)).context(
                 "the rotation may have started, and the old keys still work; repeat the command",
             )?;
+            if layout.summary.notifier_address.is_some() {
+                print_note(
+                    "the notifier has new keys too; apps with Web Push must subscribe again before \
+                     `finish`, with the vapid_public_key of `sorrel notifier --check`",
+                );
+            }
         }
         (RootStep::Start, Some(_)) => {
             ensure!(

@@ -54,7 +54,11 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
     );
     match step {
         TokenStep::Start => {
-            if tokens.len() < 2 {
+            // A backup that was refreshed from old files has only revoked ones.
+            let revoked_digests = &layout.summary.record.revoked_token_digests;
+            let is_revoked =
+                |token: &AccessToken| revoked_digests.contains(&token.compute_digest());
+            if tokens.len() < 2 || tokens.last().is_some_and(is_revoked) {
                 tokens.push(AccessToken::generate());
             }
             save_tokens(layout, tokens)?;
@@ -89,7 +93,7 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
                     .then(|| format!("still accepts an old token; {RELOAD_GATEWAYS}"))
             })
             .await?;
-            layout.revoke_removed_certificates().await?;
+            layout.revoke_credentials().await?;
             Ok("every gateway accepts only the token of this URL".to_owned())
         }
     }

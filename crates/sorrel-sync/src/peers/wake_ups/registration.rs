@@ -150,6 +150,13 @@ impl Registration {
         }
     }
 
+    /// Makes the renewal of the ticket due.
+    pub fn request_renewal(&mut self, now: Instant) {
+        if let Some(active) = &mut self.stored.active {
+            active.renew_at = now;
+        }
+    }
+
     /// Makes a ticket of its own due for a copy.
     pub fn continue_as_copy(&mut self) {
         self.call = None;
