@@ -429,11 +429,12 @@ def test_device_refuses_a_replaced_gateway_certificate(root, has_trigger):
         listener.settimeout(SETUP_TIMEOUT_S)
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         phone.run_command("set-relay", "--relay", url.replace(url.split("/")[2], address))
-        Session(phone)
+        session = Session(phone)
         with listener.accept()[0] as connection:
             try:
                 request = context.wrap_socket(connection, server_side=True).recv(4096)
             except OSError:
                 request = b""
+        session.kill_process()
 
     assert b"Authorization" not in request

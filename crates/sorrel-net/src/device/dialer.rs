@@ -29,12 +29,14 @@ const RESOLUTION_TIMEOUT_FACTOR: u32 = 2;
 /// Returns the addresses of a host, the preferred family first.
 pub(super) type Resolver = fn(String) -> BoxFuture<'static, io::Result<Vec<IpAddr>>>;
 
+/// A candidate without an address, and the addresses of its name.
+type Resolution = (Candidate, Result<Vec<IpAddr>, ConnectError>);
+
 pub(super) struct Dialer {
     options: ConnectOptions,
     resolver: Resolver,
     unresolved: VecDeque<Candidate>,
-    resolutions:
-        FuturesUnordered<BoxFuture<'static, (Candidate, Result<Vec<IpAddr>, ConnectError>)>>,
+    resolutions: FuturesUnordered<BoxFuture<'static, Resolution>>,
     candidates: VecDeque<Candidate>,
     /// The candidate and start time of each open attempt, by the index that the attempt returns.
     attempted: Vec<Option<(Candidate, Instant)>>,
