@@ -18,4 +18,6 @@ Open.
 | Forward secrecy | A dormant device cannot confirm a new key, and must open every cell when it wakes. | A ratchet with stored keys for each skipped cell |
 | Modified node | A majority of three tolerates crashes, not a replica that lies. | Byzantine quorums, with signed votes that devices check |
 
+A second look at the link code found no fix either. The new device and the relay see the same if the user meant the group that adds it first, or the one that comes second. The second adder, which gets `LinkCodeUsed`, could seal a signal that stops the device. But the device has joined and may have sent blobs by then, and whoever saw the code could stop a rightful member for good. A wait before joining does not help, since the user's `add` can be arbitrarily late.
+
 **Test.** `test_link_code_does_not_let_another_group_take_the_device` in `regressions/tests/test_security.py`, an expected failure.

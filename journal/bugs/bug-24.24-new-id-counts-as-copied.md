@@ -1,7 +1,5 @@
 # 24.24 A restored device's new ID counts as copied
 
-Open.
-
 **Found by** `lifecycle` seed 260003078, 1 of about 11,000.
 
 **Symptom.** A device that waits for its own original is backed up and restored again. If its first call removes that original by force, the members record that its new ID has had a copy. They then treat
@@ -9,6 +7,8 @@ its stream as one that may fork: more answers are needed before a loss report, a
 
 **Cause,** from the trace and the source. That call takes a new ID before the first commit has compared the storage's instance ID. The commit then announces the restore under the new ID.
 
-**Attempt.** None was built. `replace_awaited_original` should call `check_instance_id` first.
+**Fix.** `replace_awaited_original` compares the instance ID before it takes the new ID.
 
-**Test.** `departures::records_no_copy_of_the_new_id_of_a_backup_that_removes_its_original_at_once`, an expected failure.
+**Cost.** None.
+
+**Test.** `departures::records_no_copy_of_the_new_id_of_a_backup_that_removes_its_original_at_once`.

@@ -1,6 +1,6 @@
 # 33.2 A backup repeats a key from before 0.4.0, and the app gets two blobs
 
-Open.
+Fixed for 0.3.0 if the backup has the first blob. Open if it lacks it. No algorithm exists for 0.1.0 and 0.2.0.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -8,12 +8,24 @@ Open.
 
 **Cause.** The salt of those releases does not derive from the directory, so the two payload hashes differ. This is the remainder of [20.183](bug-20.183-repeated-key-is-duplicated-across-upgrade.md).
 
-**Attempt.** None was built. Equal bytes alone must not make a `Duplicate`, which apps drop, so a `Blob` would need `may_be_duplicate`.
+**Options.** Equal bytes alone must not make a `Duplicate`, which apps drop, so a `Blob` would need `may_be_duplicate`.
 
 | Who decides | Result, on paper |
 |---|---|
 | The recipient, if an earlier record of that directory from before 0.4.0 has equal bytes or is pruned. | Refuted. A record does not show its release, and the recipient in the test applies the first blob only after its upgrade. |
 | The recipient, for records of any release. | Sound only if it also marks the first blob when that arrives second. Once an app prunes, nearly every blob of each restored phone has the mark, which then says nothing. |
-| The copy, which can recompute each earlier salt from a record's parent. | The one left to try. It is exact for 0.3.0, and proves equal bytes for 0.1.0 and 0.2.0. It needs an index of the original's records, and an alias that 0.4.0 ignores. It misses a send that precedes the copy's repair. |
+| The copy, which can recompute each earlier salt from a record's parent. | Built for 0.3.0, where it is exact. For 0.1.0 and 0.2.0 it proves only equal bytes. |
 
-**Test.** `test_key_from_before_the_upgrade_gives_one_unmarked_blob`, an expected failure.
+**Fix.** A copy of a directory from before 0.4.0 indexes the blobs of its original by 16 bits of a keyed hash, since that entry outlasts a prune. For a keyed send it recomputes the salt of 0.3.0 from each candidate's parent. If one matches, the new record gets that salt, and the directory's as an alias. So no format changes. A call with `replaces` never matches, which keeps [58.2](bug-58.2-alias-matches-other-replaces.md) closed.
+
+A recipient that applied the first blob under 0.3.0 has not indexed it. So the first alias of a copy makes it index the other IDs of that directory.
+
+**Cost.** One more lookup per keyed send of such a copy. Each recipient reads the records of that directory once per process that gets an alias.
+
+**What remains.**
+
+- The copy has not received the first blob, because it sends before its repair or the members have pruned it, and its record has another parent than the original's. It would have to delay the signature, or add the alias at the upload. Neither was built, and neither helps after a prune.
+- A recipient that runs 0.4.0, and applied the first blob under 0.3.0.
+- A record of 0.1.0 or 0.2.0 does not depend on its key: see the two executions of 20.183. No wait helps, since only the original had the key. The default is two blobs, because a `Duplicate` would lose a `sent` blob in one of them.
+
+**Test.** `test_synced_backup_repeats_a_key_of_release_0_3_0`, and for the default `test_backup_repeats_a_key_that_its_original_used_before_the_upgrade`. `test_backup_that_lacks_the_first_blob_repeats_a_key_of_release_0_3_0` is an expected failure.

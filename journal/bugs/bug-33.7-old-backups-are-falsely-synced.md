@@ -1,6 +1,6 @@
 # 33.7 Backups and imports of old releases are `synced` without blobs
 
-Fixed for the imports of this release.
+Fixed for 0.1.0. Open for a torn backup of 0.2.0.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -12,6 +12,13 @@ Fixed for the imports of this release.
 
 **Cost.** One needless entry on the device of a group of one, and on all but the last devices to upgrade in a group of three or more. The notes app fails one run there.
 
-**Open.** A snapshot that an earlier release has imported has no trace left of how it was confirmed. Nothing was built for the torn backup of 0.2.0 and the second log, which have no test.
+**Fix of the earlier imports.** How 0.2.0 to 0.4.0 confirmed a device is not stored, but its epoch 0 and the members that have never answered are. So its upgrade makes the same report due if that epoch has one member, or a silent one. The author of a second log is such a silent member, so the report covers that too. It cannot take back a `synced` of the earlier release.
 
-**Test.** `test_upgraded_backups.py`, whose import by 0.4.0 is an expected failure, and `passes_snapshot_report_on_until_the_dormant_member_has_answered`.
+**The torn backup of 0.2.0.** That release stored neither a digest nor the identity of its file. These executions leave the same directory, mailbox and tokens, also for a member that answers:
+
+1. The device acks a status, which changes only its token's counter. It is closed and upgraded.
+2. It acks a blob while a program copies its files. The copy gets the page with the new counter, and the old pages of the stream and the inbox. It is restored and upgraded.
+
+No later release can store another fact in a directory that 0.2.0 has written. The blob's sender repairs it at its next sync, so only a wait for every member helps, which takes 18 months in the first execution. A report would reach every device of 0.2.0, and so say nothing. The default refuses each copy whose records or inbox go beyond their heads (`refuses_version_2_entries_of_two_commits`). Nobody has tried to refute this argument yet.
+
+**Test.** `test_upgraded_backups.py`, and `passes_snapshot_report_on_until_the_dormant_member_has_answered`. The second log has none for the earlier imports.

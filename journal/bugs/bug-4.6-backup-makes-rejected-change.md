@@ -19,7 +19,7 @@ its pending changes. A later one has the rejection.
 
 ## Cost
 
-One more round trip per rejection. Two clones that both run and decide within the same round trip can still decide differently.
+One more round trip per rejection. Two clones could still decide differently, until [68.2](bug-68.2-clones-decide-one-change-differently.md) refuted the argument below.
 
 ## Two executions
 

@@ -9,10 +9,8 @@ from harness.faults import SlowLink
 from harness.processes import wait_until
 from harness.services import PushService
 
-KNOWN_CASE = pytest.param("peer_restored", marks=pytest.mark.known_issue("20.207"))
 
-
-@pytest.mark.parametrize("case", ["endpoint_removed", "slow_send", KNOWN_CASE])
+@pytest.mark.parametrize("case", ["endpoint_removed", "slow_send", "peer_restored"])
 def test_restored_device_wakes_a_registered_peer(root, case, has_trigger, timeout_s):
     service, cluster = PushService(), Cluster(root)
     cluster.add_notifier(service.origin)

@@ -198,7 +198,6 @@ def test_restored_device_wakes_a_peer_whose_ticket_was_revoked(
         assert wait_until(lambda: path in service.paths, timeout_s)
 
 
-@pytest.mark.known_issue("20.207")
 def test_restored_device_wakes_a_peer_that_registered_after_the_backup(
     root, has_trigger, timeout_s
 ):

@@ -1,16 +1,23 @@
 //! The app's roster changes, from their request to their result.
 //!
 //! A change is checked after a fresh drain, and again after each slot that it loses. It is rejected
-//! only once no claim of it can still win, and a token shows every earlier backup that it is one.
+//! only once no claim of it can still win, and no copy of this storage can make it:
+//!
+//! - A [`Fence`] precedes each rejection, and each claim that a clone may judge differently.
+//! - A device *revokes* the change in the log if it has taken a new ID since the request, or if an earlier process has
+//!   requested it. That process may still run on another copy, and would make the change under a new ID.
 
+mod fence;
 mod reports;
 
 use std::collections::VecDeque;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::WriteOperation;
 
+use self::fence::{Fence, FencedStep};
 pub(crate) use self::reports::UnreportedRejections;
 pub use self::reports::{RejectedChange, RequestedChange};
 use crate::base::database::{Cached, Database, Direction, Singleton};
@@ -18,7 +25,7 @@ use crate::base::error::Rejection;
 use crate::base::identity::{DeviceId, PublicIdentity};
 use crate::base::limits::MAX_GROUP_DEVICES;
 use crate::base::storage::StorageResult;
-use crate::mailbox::reader::{Reader, Ticket};
+use crate::mailbox::reader::Reader;
 use crate::message::{DeletionDigest, ReservationNote};
 use crate::roster::membership::get_slot_value;
 use crate::roster::{
@@ -47,10 +54,9 @@ pub(crate) type ChangeResult = Result<(), Rejection>;
 #[derive(Default)]
 pub(crate) struct Changes {
     stored: Cached<StoredChanges>,
-    /// The result of the first queued change, until a token that follows it is confirmed.
+    /// The result of the first queued change, until no copy of this storage can make it.
     unconfirmed_rejection: Cached<Option<(ChangeId, Rejection)>>,
-    /// This process's request for that token.
-    rejection_ticket: Option<(ChangeId, Ticket)>,
+    fence: Fence,
     unreported: Cached<UnreportedRejections>,
     check: Option<Check>,
     /// The changes that were queued when this process opened the storage.
@@ -77,7 +83,7 @@ struct QueuedChange {
     own_id: DeviceId,
     /// It may come from a backup, whose original has rejected it.
     is_stale: bool,
-    /// The slot that it has claimed, with an unknown outcome.
+    /// The slot that it has claimed or is about to claim, with an unknown outcome.
     claimed: Option<LogPosition>,
 }
 
@@ -110,6 +116,8 @@ pub(crate) struct CustodyFacts {
     pub exclusive_count: u64,
     /// This device's deletions, if [`Changes::is_reservation_due`] and no records in flight may add to them.
     pub deletion_digests: Option<Vec<DeletionDigest>>,
+    /// Otherwise the relay may have lost the next entry, and a claim would fork the log.
+    pub is_epoch_proven: bool,
 }
 
 impl Changes {
@@ -283,6 +291,11 @@ impl Changes {
             self.remove_queued(index);
             self.stored.logged.push(id);
         }
+        let is_revoked = |queued: &QueuedChange| derive_revocation_id(queued.id) == id;
+        if let Some(index) = self.stored.queued.iter().position(is_revoked) {
+            let rejection = self.get_unconfirmed_rejection(self.stored.queued[index].id);
+            self.finish_queued(index, Err(rejection.unwrap_or(Rejection::Restored)));
+        }
     }
 
     pub fn commit_logged(&mut self) {
@@ -298,7 +311,7 @@ impl Changes {
         self.commit_logged();
         while self.has_queued() {
             let is_leave = matches!(self.stored.queued[0].change, Change::Leave);
-            self.finish_first(is_leave.then_some(()).ok_or(Rejection::Removed));
+            self.finish_queued(0, is_leave.then_some(()).ok_or(Rejection::Removed));
         }
     }
 
@@ -317,16 +330,22 @@ impl Changes {
             (self.stored.queued.front(), roster.get_position())
         {
             let subject = (queued.id, position);
-            let rejection = self.unconfirmed_rejection.as_ref();
-            if let Some((id, rejection)) = rejection.filter(|(id, _)| *id == queued.id).cloned() {
-                self.rejection_ticket
-                    .take_if(|(other_id, _)| *other_id != id);
-                let request_token = || (id, reader.request_token());
-                let (_, ticket) = *self.rejection_ticket.get_or_insert_with(request_token);
-                if !reader.is_confirmed(ticket) {
-                    break;
+            if let Some(mut rejection) = self.get_unconfirmed_rejection(queued.id) {
+                let has_new_id = queued.own_id != own_id;
+                if matches!(queued.change, Change::Leave) {
+                    // No copy makes the departure of an earlier ID.
+                    if has_new_id {
+                        rejection = Rejection::Restored;
+                    }
+                } else if has_new_id
+                    || facts.is_epoch_proven && self.inherited_ids.contains(&queued.id)
+                {
+                    return ChangeAction::Claim(derive_revocation_id(queued.id), Change::Empty);
                 }
-                self.finish_first(Err(rejection));
+                if let Some(action) = self.fence.drive(subject, FencedStep::Rejection, reader) {
+                    return action;
+                }
+                self.finish_queued(0, Err(rejection));
                 continue;
             }
             let Some(check) = self.check.as_mut().filter(|check| check.subject == subject) else {
@@ -401,7 +420,16 @@ impl Changes {
                 None => break,
                 Some(Ok(())) => {
                     let change = queued.change.clone();
-                    self.stored.queued[0].claimed = Some(position);
+                    // The roster alone decides the other changes, and so for all clones alike.
+                    let needs_fence = !queued.is_forced && !matches!(change, Change::Add { .. });
+                    if queued.claimed != Some(position) {
+                        self.stored.queued[0].claimed = Some(position);
+                    }
+                    if needs_fence
+                        && let Some(action) = self.fence.drive(subject, FencedStep::Claim, reader)
+                    {
+                        return action;
+                    }
                     return ChangeAction::Claim(subject.0, change);
                 }
                 // An earlier claim may still win, unless another value fills its slot.
@@ -414,6 +442,11 @@ impl Changes {
         ChangeAction::Wait
     }
 
+    fn get_unconfirmed_rejection(&self, id: ChangeId) -> Option<Rejection> {
+        let (rejected_id, rejection) = self.unconfirmed_rejection.as_ref()?;
+        (*rejected_id == id).then(|| rejection.clone())
+    }
+
     fn remove_queued(&mut self, index: usize) -> Option<QueuedChange> {
         let stored = &mut *self.stored;
         stored.imported_count -= usize::from(index < stored.imported_count);
@@ -423,8 +456,8 @@ impl Changes {
         Some(removed)
     }
 
-    fn finish_first(&mut self, result: ChangeResult) {
-        if let Some(queued) = self.remove_queued(0) {
+    fn finish_queued(&mut self, index: usize, result: ChangeResult) {
+        if let Some(queued) = self.remove_queued(index) {
             if let Err(rejection) = &result {
                 self.record_rejection(&queued, rejection.clone());
             }
@@ -440,6 +473,11 @@ impl Changes {
         stored.finished.push_back((id, result));
         stored.finished_count += 1;
     }
+}
+
+/// Returns the ID of the `Empty` entry that rejects the change `id` in every storage that has it.
+fn derive_revocation_id(id: ChangeId) -> ChangeId {
+    ChangeId(derive_bytes("revoked change", &[&id.0]))
 }
 
 impl LinkCodeCheck {

@@ -123,6 +123,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         SkippedCopies,
         AdderWait,
         WasCopied,
+        DueTicketLookups,
+        EarlierSalts,
         UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
@@ -190,6 +192,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<base::timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
+        Singleton::EarlierSalts => Fixtures::assert_samples::<BTreeMap<DeviceId, Secret>>,
+        Singleton::DueTicketLookups => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::PressuredOwners => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::HandoverCalls => {
             Fixtures::assert_samples::<BTreeMap<u64, peers::holders::HandoverCall>>

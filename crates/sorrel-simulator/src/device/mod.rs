@@ -45,7 +45,7 @@ pub use faults::FaultRates;
 pub use network::LinkProperties;
 pub use oracle::{BlobId, CellCounts, DeviceHandle, LossCounts, LossReason};
 pub use query::{DeviceTraffic, RelayTraffic};
-pub use relay::{Availability, RelayDefect, RelayLimits, ShardLoss, UpdateFault};
+pub use relay::{Availability, RelayDefect, RelayLimits, RelaySnapshot, ShardLoss, UpdateFault};
 pub use retention::{Retention, RetentionArguments, measure_retention, run_retention_command};
 pub use schedule::{Profile, RunSummary, ScheduleOptions, run_schedule};
 pub use script::{Backup, LOW_MEMORY_BLOB_BYTES, ProcessKind};

@@ -158,9 +158,7 @@ fn send_at_any_step_of_an_unforced_leave_is_refused_or_rejects_the_leave() {
     assert!(queued_count > 0 && refused_count > 0);
 }
 
-/// Known issue 24.24.
 #[test]
-#[should_panic(expected = "baseless copy")]
 fn records_no_copy_of_the_new_id_of_a_backup_that_removes_its_original_at_once() {
     let mut simulation = Simulation::from_seed(1);
     let [phone, laptop] = simulation.create_group();

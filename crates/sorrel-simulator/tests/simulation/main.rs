@@ -7,6 +7,7 @@ mod abandonment;
 mod blockages;
 mod browsers;
 mod checks;
+mod cloned_changes;
 mod cluster;
 mod copies;
 mod custody;
@@ -28,9 +29,11 @@ mod low_memory;
 mod order_across_ids;
 mod portions;
 mod redeposits;
+mod relay_restores;
 mod removals;
 mod removed_deleters;
 mod repair;
+mod repeated_seals;
 mod repetitions;
 mod restores;
 mod rewinds;
@@ -49,7 +52,7 @@ use sorrel_simulator::device::{
     Backup, BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, RelayLimits, Simulation,
     SimulationConfig,
 };
-use sorrel_sync::{BlobState, ChangeId, Event, SyncState};
+use sorrel_sync::{BlobState, ChangeId, Event, InboxContent, SyncState};
 
 /// A blob of this size fits in one cell.
 const SMALL_BLOB_BYTES: u32 = 200;
@@ -184,6 +187,11 @@ fn assert_losses(
     assert_eq!(simulation.list_lost_blobs(device), blobs);
     let reasons: Vec<_> = simulation.get_loss_counts().0.keys().collect();
     assert_eq!(reasons, [&reason]);
+}
+
+fn has_lost_history(simulation: &mut Simulation, device: DeviceHandle) -> bool {
+    let entries = simulation.read_stored_inbox(device);
+    (entries.iter()).any(|entry| matches!(entry.content, InboxContent::LostHistory { .. }))
 }
 
 fn has_synced(simulation: &Simulation, device: DeviceHandle) -> bool {

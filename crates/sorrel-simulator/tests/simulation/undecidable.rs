@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use sorrel_simulator::device::{DAY, Presence, Simulation};
+use sorrel_simulator::device::{DAY, MINUTE, Presence, Simulation};
 use sorrel_sync::{BlobState, SyncState};
 
-use crate::{SMALL_BLOB_BYTES, wait_until_synced, wake_and_converge};
+use crate::{
+    SMALL_BLOB_BYTES, add_restricted_device, has_lost_history, wait_until_synced, wake_and_converge,
+};
 
 #[test]
 fn clones_with_one_pending_change_share_one_roster() {
@@ -24,7 +26,10 @@ fn clones_with_one_pending_change_share_one_roster() {
         let results = [phone, clone].map(|device| simulation.wait_for_change(device, change_id));
         assert!(simulation.run_until_converged_with_removals());
         let roster = simulation.list_roster(laptop);
-        assert_eq!(roster.contains(&tablet), results.iter().all(Result::is_err));
+        assert_eq!(
+            results.map(|result| result.is_err()),
+            [roster.contains(&tablet); 2]
+        );
         for device in [phone, clone] {
             assert_eq!(
                 simulation.list_roster(device),
@@ -73,4 +78,57 @@ fn dormant_device_waits_if_nobody_can_repeat_the_entry_that_it_has_missed() {
         SyncState::Waiting { .. }
     ));
     assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
+}
+
+/// The tablet sees the same whether or not the silent phone has removed it.
+#[test]
+fn restricted_device_waits_after_a_loss_until_its_app_abandons_the_silent_member() {
+    for is_removed in [false, true] {
+        let mut simulation = Simulation::from_seed(4);
+        let [phone] = simulation.create_group();
+        let tablet = add_restricted_device(&mut simulation, phone);
+        simulation.set_presence(tablet, Presence::Asleep);
+        if is_removed {
+            simulation.force_removal(phone, tablet);
+            simulation.run_for(MINUTE);
+        }
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.wipe_relay();
+
+        simulation.set_presence(tablet, Presence::Online);
+        let blob = simulation.send_blob(tablet, b"note");
+        simulation.run_sessions(30 * DAY, 7);
+
+        let expected = SyncState::Waiting {
+            missing: 0,
+            silent_members: vec![simulation.get_device_id(phone)],
+        };
+        assert_eq!(simulation.get_sync_state(tablet), expected);
+        assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+        wake_and_converge(&mut simulation);
+        let state = simulation.get_sync_state(tablet);
+        assert_eq!(state == SyncState::Removed, is_removed);
+    }
+}
+
+/// The backup sees the same as a directory that was moved before its first sync.
+#[test]
+fn first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced() {
+    let mut simulation = Simulation::from_seed(5);
+    let phone = simulation.create_founder();
+    let backup = simulation.take_closed_backup(phone);
+    let laptop = simulation.add_device(phone);
+    simulation.run_until_converged();
+    simulation.destroy(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.wipe_relay();
+
+    let restored = simulation.restore_backup(&backup);
+    let blob = simulation.send_blob(restored, b"note");
+    simulation.run_for(MINUTE);
+
+    assert!(has_lost_history(&mut simulation, restored));
+    simulation.stop_faults();
+    assert!(simulation.run_until_converged_with_removals());
+    assert_eq!(simulation.list_inbox(laptop), [blob]);
 }

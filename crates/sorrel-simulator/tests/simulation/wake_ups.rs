@@ -383,6 +383,36 @@ fn restored_device_that_leaves_wakes_a_member_whose_ticket_was_revoked() {
     assert_eq!(simulation.take_wake_up_count(phone), 1);
 }
 
+#[test]
+fn restored_device_wakes_a_peer_whose_first_ticket_follows_the_backup() {
+    for is_peer_restored in [false, true] {
+        let mut simulation = Simulation::from_seed(22);
+        let [laptop, mut phone] = simulation.create_group();
+        let backup = simulation.take_closed_backup(laptop);
+        if is_peer_restored {
+            simulation.register_push_endpoint(phone);
+            simulation.run_for(MINUTE);
+            let phone_backup = simulation.take_closed_backup(phone);
+            send_until_sent(&mut simulation, phone, 1);
+            simulation.destroy(phone);
+            let original = std::mem::replace(&mut phone, simulation.restore_backup(&phone_backup));
+            simulation.run_for(MINUTE);
+            simulation.force_removal(phone, original);
+        }
+        register_and_suspend(&mut simulation, &[phone]);
+        simulation.destroy(laptop);
+        simulation.set_ignores_wake_ups(phone, true);
+        simulation.take_wake_up_count(phone);
+
+        let restored = simulation.restore_backup(&backup);
+        send_until_sent(&mut simulation, restored, 1);
+        simulation.run_for(10 * SECOND);
+
+        let wake_up_count = simulation.take_wake_up_count(phone);
+        assert!(wake_up_count > 0, "is_peer_restored={is_peer_restored}");
+    }
+}
+
 /// The requester knows of the blob from the holder. The author's answer omits it, since it is in the outbox.
 #[test]
 fn stops_waking_low_memory_devices_for_a_blob_that_only_the_app_can_upload() {

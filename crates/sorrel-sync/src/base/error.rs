@@ -204,8 +204,10 @@ pub enum Rejection {
     #[error("the last member cannot leave its group; delete its directory instead")]
     LastMember,
 
-    /// The storage has turned out to be a backup or a clone, and the request may be its original's.
-    #[error("this device has continued under a new ID since the request; repeat the request")]
+    /// This storage, or another one with the same request, has turned out to be a backup or a clone.
+    #[error(
+        "this device or a copy of it has continued under a new ID since the request; repeat the request"
+    )]
     Restored,
 
     /// Another member has removed this device.

@@ -60,6 +60,15 @@ pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// the ack of a peer's acknowledgment usually comes first, and carries one.
 pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 
+/// Time for the members that reconnect after relay data loss to repeat the entry that explains a seal.
+pub(crate) const UNEXPLAINED_SEAL_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Between the reads of that entry's slot.
+pub(crate) const UNEXPLAINED_SEAL_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_millis(500),
+    longest: MINUTE,
+};
+
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 

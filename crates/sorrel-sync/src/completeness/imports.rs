@@ -19,13 +19,19 @@ pub(crate) struct UnprovenImport {
     is_reported: bool,
 }
 
+impl UnprovenImport {
+    pub fn new(silent_ids: BTreeSet<DeviceId>) -> Self {
+        Self {
+            silent_ids,
+            is_reported: false,
+        }
+    }
+}
+
 impl Completeness {
     /// The heads count as known, although `silent_ids` or unknown members may have sent further blobs.
     pub fn record_unproven_import(&mut self, silent_ids: BTreeSet<DeviceId>) {
-        *self.unproven_import = Some(UnprovenImport {
-            silent_ids,
-            is_reported: false,
-        });
+        *self.unproven_import = Some(UnprovenImport::new(silent_ids));
     }
 
     /// A full status of `peer_id` has named all that it has.

@@ -175,6 +175,8 @@ impl<S: Storage> Device<S> {
                 if !require_membership(components)?.may_change_roster {
                     components.repair.abandon_peer(device_id);
                 }
+                // A restore since the last commit concerns the old ID.
+                components.check_instance_id(context);
                 components.continue_as_copy(context)?;
             }
             Ok(())

@@ -23,6 +23,10 @@ impl History {
         database: &mut Database,
     ) -> StorageResult<Option<BlobId>> {
         let (id, mut first_id) = (BlobId::from(record.id), None);
+        self.index_original_record(record, database)?;
+        if self.aliases.get_alias(record.id).is_some() && roster.is_copy(id.sender) {
+            self.index_earlier_records(id.sender, roster, database)?;
+        }
         for hash in self.iterate_hashes(record, roster, database)? {
             let (ids, entry) = list_indexed_blobs(&hash, id.sender, roster, database)?;
             first_id = first_id.or(ids.first().copied());
@@ -171,7 +175,7 @@ pub(crate) fn mark_late_duplicates(
 ///
 /// A modified member can sign the salt and the bytes of another one's blob. So a blob is no repetition if the
 /// roster shows that the two authors have different directories.
-fn list_indexed_blobs(
+pub(super) fn list_indexed_blobs(
     hash: &HashPrefix,
     sender: DeviceId,
     roster: &Roster,

@@ -7,6 +7,7 @@
 //! Wake-ups only save time. No delivery depends on one.
 
 mod call;
+mod missing_tickets;
 mod registration;
 mod ticket_slots;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::notifier::{MAX_TICKET_BYTES, NotifierOperation, WakeTicket};
 
 use self::call::{Call, seal_operation};
+use self::missing_tickets::MissingTickets;
 pub use self::registration::PushState;
 pub(crate) use self::registration::Registration;
 #[cfg(test)]
@@ -43,6 +45,7 @@ pub(crate) struct WakeUps {
     /// For each own ID whose last blob is silent: its last blob that is not, or 0.
     wake_seqs: Cached<BTreeMap<DeviceId, u64>>,
     attempts: BTreeMap<DeviceId, Attempt>,
+    missing_tickets: MissingTickets,
     /// The ticket of the connection's will.
     will: Option<WakeTicket>,
 }
@@ -95,6 +98,7 @@ impl WakeUps {
     ) -> StorageResult {
         self.tickets
             .transfer_state(database, Singleton::WakeTickets, direction)?;
+        self.missing_tickets.transfer_state(database, direction)?;
         self.wake_seqs
             .transfer_state(database, Singleton::SilentBlobs, direction)?;
         self.peers
@@ -142,14 +146,17 @@ impl WakeUps {
         &self,
         context: &Context,
     ) -> impl Iterator<Item = (DeviceId, Range<u64>)> {
-        self.attempts.iter().filter_map(|(&peer_id, attempt)| {
-            let peer = self.peers.get(&peer_id)?;
-            let is_busy = !attempt.backoff.has_failed()
-                && !attempt.lookup.as_deref().is_some_and(Lookup::has_failed)
-                && (attempt.call.is_some()
-                    || peer.is_due() && !(attempt.is_waiting_for_peer && context.is_listening));
-            is_busy.then_some((peer_id, peer.reported_count..peer.change_count))
-        })
+        self.attempts
+            .iter()
+            .filter_map(|(&peer_id, attempt)| {
+                let peer = self.peers.get(&peer_id)?;
+                let is_busy = !attempt.backoff.has_failed()
+                    && !attempt.lookup.as_deref().is_some_and(Lookup::has_failed)
+                    && (attempt.call.is_some()
+                        || peer.is_due() && !(attempt.is_waiting_for_peer && context.is_listening));
+                is_busy.then_some((peer_id, peer.reported_count..peer.change_count))
+            })
+            .chain(self.missing_tickets.iterate_busy_ids().map(|id| (id, 0..1)))
     }
 
     /// Applies a status of any epoch: a peer that has slept through a roster change can still be woken.
@@ -343,7 +350,7 @@ impl WakeUps {
         if outcome.is_ticket_invalid() && change_count == peer.change_count {
             if let Some((epochs, ticket)) = lookup_epochs.zip(self.tickets.get(&peer_id)) {
                 attempt.lookup =
-                    Some(Lookup::new(peer_id, epochs, ticket.clone(), context)?.into());
+                    Some(Lookup::new(peer_id, epochs, Some(ticket.clone()), context)?.into());
                 return Ok(());
             }
             self.tickets.remove(&peer_id);
@@ -362,7 +369,7 @@ impl WakeUps {
         };
         // A status or another process may have replaced the ticket.
         let Some(mut lookup) = (attempt.lookup.take())
-            .filter(|lookup| Some(&lookup.invalid_ticket) == self.tickets.get(&peer_id))
+            .filter(|lookup| lookup.invalid_ticket.as_ref() == self.tickets.get(&peer_id))
         else {
             return Ok(());
         };
@@ -370,7 +377,8 @@ impl WakeUps {
             attempt.lookup = Some(lookup);
             return Ok(());
         }
-        match (lookup.found_ticket).filter(|ticket| *ticket != lookup.invalid_ticket) {
+        match (lookup.found_ticket).filter(|ticket| Some(ticket) != lookup.invalid_ticket.as_ref())
+        {
             Some(ticket) => self.tickets.insert(peer_id, ticket),
             None => self.tickets.remove(&peer_id),
         };

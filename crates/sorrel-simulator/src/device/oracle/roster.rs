@@ -53,8 +53,6 @@ pub(super) struct Removal {
     pub was_abandoned: bool,
     /// The first epoch without it. A device that leaves finishes before any member shows that epoch.
     pub epoch: Option<u64>,
-    /// The epoch with which the device has finished, if it has left.
-    pub leave_epoch: Option<u64>,
     returned_at: Option<Duration>,
 }
 
@@ -198,7 +196,7 @@ impl Oracle {
         let (target_id, author_id) = (request.target_id, request.author_id);
         let is_addition = matches!(request.kind, RosterRequest::Add { .. });
         if is_committed && target_id == author_id {
-            self.record_removal(target_id, None).leave_epoch = self.installations[device.0].epoch;
+            self.record_removal(target_id, None);
         }
         let removal = self.log.get_removal(target_id);
         let (is_applied, epoch) = match is_addition {
@@ -298,14 +296,24 @@ impl Oracle {
             .any(|request| !self.is_rejected(request))
     }
 
-    /// Returns whether every app that has `request` was told that it is rejected.
+    /// Returns whether every app that has `request` was told that it is rejected. Unless the relay has lost data,
+    /// one suffices, apart from a copy that rejects the departure of its new ID.
     fn is_rejected(&self, request: &Request) -> bool {
         let apps = self
             .installations
             .iter()
             .map(|installation| &installation.app);
-        let mut results = apps.filter_map(|app| app.changes.get(&request.change_id));
-        results.all(|result| matches!(result, Some(Err(_))))
+        let results = apps.filter_map(|app| app.changes.get(&request.change_id));
+        let is_final = |result: &Option<Result<(), Rejection>>| match result {
+            Some(Err(Rejection::Restored)) => request.author_id != request.target_id,
+            Some(Err(Rejection::Removed)) => false,
+            result => matches!(result, Some(Err(_))),
+        };
+        let is_intact = !self.has_had_wipe && !self.has_recent_relay_loss;
+        is_intact && results.clone().any(is_final)
+            || results
+                .into_iter()
+                .all(|result| matches!(result, Some(Err(_))))
     }
 
     /// A pending departure of a copy applies to its new ID.
@@ -419,7 +427,7 @@ impl Oracle {
         result
     }
 
-    fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) -> &mut Removal {
+    fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) {
         let is_forced = self.has_forced_removal_request(device_id);
         if !is_forced && self.log.get_removal(device_id).is_none() {
             let mut rosters = self.log.rosters.values();
@@ -431,11 +439,9 @@ impl Oracle {
             is_forced,
             was_abandoned: self.is_abandoned(device_id),
             epoch,
-            leave_epoch: None,
             returned_at: None,
         };
         let removal = self.log.removals.entry(device_id).or_insert(new_removal);
         removal.epoch = removal.epoch.or(epoch);
-        removal
     }
 }

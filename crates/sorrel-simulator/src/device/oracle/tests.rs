@@ -105,6 +105,7 @@ macro_rules! assert_violation {
     };
 }
 
+mod abandonment;
 mod deferrals;
 mod deletions;
 mod views;

@@ -128,17 +128,10 @@ impl Oracle {
     pub(super) fn find_own_removal(&mut self, device: DeviceHandle) -> Option<Removal> {
         let device_id = self.get_device_id(device);
         let removal = self.log.get_removal(device_id)?;
-        // The relay has lost an entry that only the leaver knew, and a member has claimed its slot.
-        let is_replaced = self.has_had_wipe
-            && removal.epoch.is_none()
-            && (removal
-                .leave_epoch
-                .and_then(|epoch| self.log.rosters.get(&epoch)))
-            .is_some_and(|roster| roster.contains_key(&device_id));
         let divergence = find_divergence(&self.read_branch(device), &self.log.rosters);
         let is_on_other_branch =
             divergence.is_some_and(|first| removal.epoch.is_none_or(|epoch| first <= epoch));
-        (!is_on_other_branch && !is_replaced).then_some(removal)
+        (!is_on_other_branch).then_some(removal)
     }
 
     /// Returns the members of the epoch of `device`, on its branch.

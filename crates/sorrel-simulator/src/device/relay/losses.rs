@@ -4,7 +4,7 @@ use rand::RngExt;
 use sorrel_wire::MailboxId;
 use sorrel_wire::loss::{LossGeneration, LossNotice};
 
-use super::{ModelRelay, RelayDefect};
+use super::{Mailboxes, ModelRelay, RelayDefect, Slots};
 
 /// One for each bit of the mask in [`ModelRelay::lose_shards`].
 const SHARD_COUNT: usize = 8;
@@ -20,7 +20,14 @@ pub enum ShardLoss {
     RandomHalf,
 }
 
-#[derive(Default)]
+/// What the nodes have stored at one moment.
+pub struct RelaySnapshot {
+    mailboxes: Mailboxes,
+    slots: Slots,
+    losses: Losses,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Losses {
     history_id: u32,
     shard_loss_numbers: [u32; SHARD_COUNT],
@@ -55,6 +62,20 @@ impl ModelRelay {
         };
         self.slots.lose_slots(|slot_id| is_lost(slot_id, false));
         self.mailboxes.lose_writes(is_lost);
+    }
+
+    pub fn take_snapshot(&self) -> RelaySnapshot {
+        RelaySnapshot {
+            mailboxes: self.mailboxes.clone(),
+            slots: self.slots.clone(),
+            losses: self.losses.clone(),
+        }
+    }
+
+    /// Reverts every node to `snapshot`, which causes no loss notice.
+    pub fn restore_snapshot(&mut self, snapshot: RelaySnapshot) {
+        (self.mailboxes, self.slots) = (snapshot.mailboxes, snapshot.slots);
+        self.losses = snapshot.losses;
     }
 
     pub(super) fn find_loss_notice(&self, mailbox_id: MailboxId) -> Option<LossNotice> {

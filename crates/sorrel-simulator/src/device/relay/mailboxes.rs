@@ -41,7 +41,7 @@ pub enum Replication {
     Majority,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Mailboxes {
     pub limits: RelayLimits,
     cells: BTreeMap<MailboxId, BTreeMap<CellId, (CellBody, Replication)>>,

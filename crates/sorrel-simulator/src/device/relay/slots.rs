@@ -7,14 +7,14 @@ use rand::{Rng, RngExt};
 use sorrel_wire::MailboxId;
 use sorrel_wire::slot::SlotValue;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Slots {
     slots: BTreeMap<MailboxId, Slot>,
     /// The values that lost slots have had.
     lost_values: Vec<(MailboxId, SlotValue)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Slot {
     /// The values of failed claims. Any later round may choose one of them.
     proposals: Vec<SlotValue>,

@@ -14,7 +14,7 @@ use crate::transport::context::Context;
 
 impl Components {
     /// Notices a storage that has been copied since its last commit.
-    pub(super) fn check_instance_id(&mut self, context: &mut Context) {
+    pub fn check_instance_id(&mut self, context: &mut Context) {
         let tokens = if self.reader.checkpoint.has_any_token() {
             TokenHistory::Confirmed
         } else if self.reader.checkpoint.awaits_first_token()

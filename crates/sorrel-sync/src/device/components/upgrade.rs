@@ -5,11 +5,16 @@
 //! each other if neither can have its heads from the other alone. Nor did that version have one
 //! roster, so a peer may have been removed without this device's knowledge.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use sorrel_wire::codec;
 
 use super::Components;
+use crate::base::database::{Database, Direction, Key, Singleton};
 use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
+use crate::completeness::UnprovenImport;
 use crate::history::StoredRecord;
 use crate::legacy::v1::{NoticeKind, NoticeReads};
 use crate::roster::Change;
@@ -35,6 +40,25 @@ impl Components {
                 self.completeness.await_confirmation(peer_id);
             }
         }
+    }
+
+    /// Makes a report due if an earlier release has imported heads that no member has proven since. That release
+    /// has not stored whether they are a snapshot's. Like the other conversions, it writes nothing.
+    pub(super) fn convert_unproven_import(&mut self, database: &mut Database) -> StorageResult {
+        if !self.import.has_first_epoch(&self.roster) {
+            return Ok(());
+        }
+        let silent_ids = BTreeSet::from_iter(self.peers.iterate_peer_ids().filter(|&id| {
+            self.roster.was_member(id, 0) && self.peers.get_inventory_epoch(id).is_none()
+        }));
+        if !silent_ids.is_empty() || self.roster.iterate_members_of(0).count() == 1 {
+            let value = codec::encode(&Some(UnprovenImport::new(silent_ids)));
+            let key = Key::from(Singleton::UnprovenImport).to_vec();
+            database.converted_entries.insert(key, value.into());
+            self.completeness
+                .transfer_state(database, Direction::Load)?;
+        }
+        Ok(())
     }
 
     /// Ends the reads that a full status of `sender` makes needless.

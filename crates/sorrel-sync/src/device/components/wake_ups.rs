@@ -49,6 +49,7 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         context.timers.stop(Timer::WakeUp);
+        (self.wake_ups).drive_ticket_lookups(group, &self.roster, context)?;
         for peer_id in self.wake_ups.list_peer_ids() {
             self.record_causes(peer_id, group, is_drained, &context.timers);
         }

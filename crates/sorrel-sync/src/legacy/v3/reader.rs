@@ -24,6 +24,7 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
         checkpoint: (reader.token_epoch.map(Checkpoint::Token))
             .or(heads_epoch.map(Checkpoint::Heads)),
         sent_token_epoch: load_singleton(Singleton::SentTokenEpoch, database)?,
+        ..StoredCheckpoint::default()
     };
     insert_converted(Singleton::ReadProgress, &progress, database);
     insert_converted(Singleton::Checkpoint, &checkpoint, database);

@@ -6,15 +6,15 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::Source;
+use super::{Source, Subscription};
 use crate::base::database::{Cached, Database, Direction, Singleton};
 use crate::base::encoding::{Tagged, positional};
 use crate::base::storage::StorageResult;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Checkpoint {
-    /// The mailbox of this epoch has a confirmed token. Every update of its tokens adds one, so it has
-    /// none only if the relay has lost confirmed writes.
+    /// The mailbox of this epoch has a confirmed token. Every update of its tokens adds a later one, so it
+    /// has none, or only earlier ones, only if the relay has lost confirmed writes.
     Token(u64),
     /// The mailbox of this epoch has the status that brought the heads, or the token of its ack.
     Heads(u64),
@@ -38,13 +38,22 @@ pub(crate) struct StoredCheckpoint {
     /// preceded that token, so its presence in the mailbox proves as much as another check.
     #[n(1)]
     pub sent_token_epoch: Option<u64>,
+    /// The highest counter of the confirmed tokens in the mailbox of `checkpoint`.
+    #[n(2)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    pub token_counter: Option<u32>,
+    /// The epoch and the counter of the last confirmed marker, until the relay is known to have lost data.
+    #[n(3)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    pub marker: Option<(u64, u32)>,
 }
 
 /// What the first push of the open subscription decides.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PendingCheck {
-    /// It is from the mailbox of this checkpoint, which is lost unless the push has a token.
-    Direct(Checkpoint),
+    /// It is from the mailbox of this checkpoint, which is lost unless the push has a token with at least
+    /// this counter.
+    Direct(Checkpoint, u32),
     /// It is from a later mailbox, and is valid only if it has a token.
     Skipped,
 }
@@ -104,11 +113,12 @@ impl CheckpointState {
     }
 
     pub(super) fn handle_new_subscription(&mut self, source: Source) {
+        let token_counter = self.stored.token_counter.unwrap_or(0);
         self.pending_check = self.stored.checkpoint.and_then(|checkpoint| {
             let is_skipped =
                 checkpoint.get_epoch() < source.epoch && !self.is_continuous && !source.is_final;
             match checkpoint.get_epoch() == source.epoch {
-                true => Some(PendingCheck::Direct(checkpoint)),
+                true => Some(PendingCheck::Direct(checkpoint, token_counter)),
                 false => is_skipped.then_some(PendingCheck::Skipped),
             }
         });
@@ -137,10 +147,12 @@ impl CheckpointState {
     }
 
     /// Ends the check with the first push of the open subscription. Returns the checkpoint if it is lost.
-    pub(super) fn finish_check(&mut self, has_token: bool) -> Option<Checkpoint> {
-        let Some(PendingCheck::Direct(checkpoint)) = self.pending_check else {
+    pub(super) fn finish_check(&mut self, subscription: &Subscription) -> Option<Checkpoint> {
+        let Some(PendingCheck::Direct(checkpoint, min_counter)) = self.pending_check else {
             return None;
         };
+        let has_token = subscription.had_tokens()
+            && (subscription.get_max_counter()).is_none_or(|counter| min_counter <= counter);
         (self.pending_check, self.is_continuous) = (None, true);
         // Another process may have had a token confirmed since that push.
         let is_replaced = matches!(checkpoint, Checkpoint::Heads(_))
@@ -154,10 +166,44 @@ impl CheckpointState {
         }
     }
 
-    pub(super) fn handle_confirmed_token(&mut self, epoch: u64) {
-        if !matches!(self.stored.checkpoint, Some(Checkpoint::Token(known_epoch)) if epoch <= known_epoch)
-        {
+    pub(super) fn handle_confirmed_token(&mut self, epoch: u64, counter: u32) {
+        let known = match self.stored.checkpoint {
+            Some(Checkpoint::Token(known_epoch)) => Some((known_epoch, self.stored.token_counter)),
+            _ => None,
+        };
+        if known < Some((epoch, Some(counter))) {
             self.stored.checkpoint = Some(Checkpoint::Token(epoch));
+            self.stored.token_counter = Some(counter);
         }
+    }
+
+    pub(super) fn handle_confirmed_marker(&mut self, epoch: u64, counter: u32) {
+        if self.stored.marker < Some((epoch, counter)) {
+            self.stored.marker = Some((epoch, counter));
+        }
+    }
+
+    /// The relay is known to have lost data, which explains the loss of the last marker.
+    pub fn clear_marker(&mut self) {
+        if self.stored.marker.is_some() {
+            self.stored.marker = None;
+        }
+    }
+
+    /// Returns the counter of the last confirmed marker, if that is from `epoch`.
+    pub(super) fn get_marker_counter(&self, epoch: u64) -> Option<u32> {
+        let (marker_epoch, counter) = self.stored.marker?;
+        (marker_epoch == epoch).then_some(counter)
+    }
+
+    /// Returns the highest counter of the confirmed tokens and markers.
+    pub(super) fn get_max_counter(&self) -> u32 {
+        let marker_counter = self.stored.marker.map(|(_, counter)| counter);
+        self.stored.token_counter.max(marker_counter).unwrap_or(0)
+    }
+
+    /// Returns whether the relay may have lost uploads of `epoch` during an interruption, and no token.
+    pub(super) fn needs_marker_check(&self, epoch: u64) -> bool {
+        !self.is_continuous && self.stored.token_counter < self.get_marker_counter(epoch)
     }
 }

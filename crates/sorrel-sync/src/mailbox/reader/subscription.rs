@@ -100,6 +100,11 @@ impl Subscription {
         self.had_tokens == Some(true)
     }
 
+    /// Returns the highest counter of the own tokens that the relay has reported.
+    pub fn get_max_counter(&self) -> Option<u32> {
+        self.token_set.get_max_counter()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up && !self.is_status_pass
     }
@@ -184,13 +189,13 @@ impl Subscription {
         !self.unacked_ids.is_empty()
     }
 
-    /// Returns a token that names the open transaction.
+    /// Returns a token that names the open transaction, and its counter.
     pub fn issue_token(
         &mut self,
         tokens: &mut TokenSession,
         context: &mut Context,
-    ) -> StorageResult<TokenUpdate> {
+    ) -> StorageResult<(TokenUpdate, u32)> {
         self.token_set.advance_session(tokens, context)?;
-        Ok(self.token_set.replace_tokens(tokens))
+        Ok((self.token_set.replace_tokens(tokens), tokens.get_counter()))
     }
 }

@@ -3,6 +3,9 @@
 //! A token names a commit of one process: its session and a counter. That commit precedes the token's
 //! upload, so a storage *covers* a token exactly if it descends from that commit. Any other token is
 //! *foreign*.
+//!
+//! A token's counter exceeds that of each token that it replaces, from whichever session. So the highest
+//! counter of a set falls only if the relay loses confirmed writes.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +32,8 @@ pub(super) struct TokenSet {
     known_tokens: BTreeSet<ReaderToken>,
     /// Those reported since the session last advanced. Only a later token may replace them.
     newer_tokens: Vec<ReaderToken>,
+    /// The highest counter of the reported ones.
+    max_counter: Option<u32>,
 }
 
 /// This process's session, from its first token on.
@@ -37,6 +42,8 @@ pub(crate) struct TokenSession {
     fields: Option<TokenFields>,
     /// The next token starts a new session with this nonce.
     pub next_nonce: Option<u32>,
+    /// The next token's counter exceeds this one.
+    last_counter: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +57,9 @@ struct TokenFields {
 
 #[derive(Debug, PartialEq, Eq)]
 enum TokenOrigin {
-    Covered,
+    Covered {
+        counter: u32,
+    },
     Foreign,
     /// No holder of this identity has made it.
     Invalid,
@@ -62,6 +71,7 @@ impl TokenSet {
             key: TokenKey(owner.derive_secret("token key", &mailbox_id.0)),
             known_tokens: BTreeSet::new(),
             newer_tokens: Vec::new(),
+            max_counter: None,
         }
     }
 
@@ -72,8 +82,12 @@ impl TokenSet {
         database: &mut Database,
     ) -> StorageResult<bool> {
         for token in tokens {
-            if self.key.find_origin(token, database)? == TokenOrigin::Foreign {
-                return Ok(true);
+            match self.key.find_origin(token, database)? {
+                TokenOrigin::Foreign => return Ok(true),
+                TokenOrigin::Covered { counter } => {
+                    self.max_counter = self.max_counter.max(Some(counter));
+                }
+                TokenOrigin::Invalid => {}
             }
             if !self.known_tokens.contains(&token)
                 && !self.newer_tokens.contains(&token)
@@ -85,6 +99,16 @@ impl TokenSet {
         Ok(false)
     }
 
+    /// Returns the highest counter of the reported own tokens.
+    pub fn get_max_counter(&self) -> Option<u32> {
+        self.max_counter
+    }
+
+    /// Returns the counter of `token`, unless that is not from this set's owner and mailbox.
+    pub fn decode_counter(&self, token: ReaderToken) -> Option<u32> {
+        self.key.decode_token(token).map(|fields| fields.counter)
+    }
+
     /// Makes the next token name the open transaction, which covers every reported token.
     pub fn advance_session(
         &mut self,
@@ -92,6 +116,7 @@ impl TokenSet {
         context: &mut Context,
     ) -> StorageResult {
         self.known_tokens.extend(self.newer_tokens.drain(..));
+        session.raise_counter(self.max_counter.unwrap_or(0));
         session.advance(context)
     }
 
@@ -107,6 +132,11 @@ impl TokenSet {
 }
 
 impl TokenSession {
+    /// Makes the counter of each token after the next [`Self::advance`] exceed `counter`.
+    pub(super) fn raise_counter(&mut self, counter: u32) {
+        self.last_counter = self.last_counter.max(counter);
+    }
+
     /// Makes the next token name the open transaction.
     fn advance(&mut self, context: &mut Context) -> StorageResult {
         let database = &mut context.database;
@@ -134,12 +164,18 @@ impl TokenSession {
                 }
             }
         };
-        fields.counter += 1;
+        self.last_counter = self.last_counter.saturating_add(1);
+        fields.counter = self.last_counter;
         self.fields = Some(fields);
         database.put(
             get_session_key(fields.index),
             &(fields.nonce, fields.counter),
         )
+    }
+
+    /// Returns the counter of the last [`Self::advance`].
+    pub(super) fn get_counter(&self) -> u32 {
+        self.fields.expect("the session has advanced").counter
     }
 
     /// Returns the token of the last [`Self::advance`].
@@ -153,18 +189,31 @@ impl TokenSession {
 }
 
 impl TokenKey {
+    fn decode_token(&self, token: ReaderToken) -> Option<TokenFields> {
+        let block = decrypt_aes_block(&self.0.0, token.0);
+        let (words, _) = block.as_chunks();
+        let [index, nonce, counter, padding] =
+            [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
+        (padding == 0).then_some(TokenFields {
+            index,
+            nonce,
+            counter,
+        })
+    }
+
     fn find_origin(
         &self,
         token: ReaderToken,
         database: &mut Database,
     ) -> StorageResult<TokenOrigin> {
-        let block = decrypt_aes_block(&self.0.0, token.0);
-        let (words, _) = block.as_chunks();
-        let [index, nonce, counter, padding] =
-            [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
-        if padding != 0 {
+        let Some(TokenFields {
+            index,
+            nonce,
+            counter,
+        }) = self.decode_token(token)
+        else {
             return Ok(TokenOrigin::Invalid);
-        }
+        };
         let is_covered = match database.get::<(u32, u32)>(get_session_key(index))? {
             Some((stored_nonce, stored_counter)) => {
                 stored_nonce == nonce && counter <= stored_counter
@@ -172,7 +221,7 @@ impl TokenKey {
             None => index < count_sessions(database)?,
         };
         Ok(if is_covered {
-            TokenOrigin::Covered
+            TokenOrigin::Covered { counter }
         } else {
             TokenOrigin::Foreign
         })

@@ -1,6 +1,6 @@
-//! The slots in which a device publishes the successor of a ticket that it revokes.
+//! The slots in which a device publishes its first ticket, and the successor of one that it revokes.
 //!
-//! A status carries the successor too, but a restored backup cannot read a status that its original
+//! A status carries them too, but a restored backup cannot read a status that its original
 //! has acked. Each epoch has a sequence of slots per member, which only that epoch's members can find.
 
 use std::ops::RangeInclusive;
@@ -26,8 +26,8 @@ pub(super) struct Publication {
 
 /// Reads the slots of a peer, newest epoch first, to find its last published ticket.
 pub(super) struct Lookup {
-    /// The ticket that the notifier has rejected.
-    pub invalid_ticket: WakeTicket,
+    /// The ticket that the notifier has rejected, if this device has one.
+    pub invalid_ticket: Option<WakeTicket>,
     /// The newest ticket in the slots that were read.
     pub found_ticket: Option<WakeTicket>,
     first_epoch: u64,
@@ -95,7 +95,7 @@ impl Lookup {
     pub fn new(
         owner_id: DeviceId,
         epochs: &RangeInclusive<u64>,
-        invalid_ticket: WakeTicket,
+        invalid_ticket: Option<WakeTicket>,
         context: &mut Context,
     ) -> StorageResult<Self> {
         Ok(Self {

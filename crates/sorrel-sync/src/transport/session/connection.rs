@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::CryptoRng;
-use sorrel_wire::MailboxId;
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, ChannelHeader, Context, PushChain, Sealed};
 use sorrel_wire::credit::{CreditTerms, Redemption};
 use sorrel_wire::frame::{DeviceFrame, MessageQueue, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteResponse};
 use sorrel_wire::shared::SharedOutput;
+use sorrel_wire::{MailboxId, ReaderToken};
 
 use super::congestion::{Congestion, MAX_SAMPLED_CELLS};
 use super::credit::Credit;
@@ -68,6 +68,7 @@ pub(super) struct Answer {
     pub response: WriteResponse,
     pub mailbox_id: MailboxId,
     pub epoch: Option<u64>,
+    pub marker: Option<ReaderToken>,
 }
 
 struct OpenRequest {
@@ -76,6 +77,7 @@ struct OpenRequest {
     mailbox_id: MailboxId,
     epoch: Option<u64>,
     cell_count: usize,
+    marker: Option<ReaderToken>,
     sent_at: Instant,
     /// It has followed so few cells that its latency is the relay's.
     is_sampled: bool,
@@ -158,7 +160,7 @@ impl Connection {
         tag: Tag,
         (channel, sealed): (Arc<Channel>, Sealed),
         address: &Address,
-        cell_count: usize,
+        (cell_count, marker): (usize, Option<ReaderToken>),
         build_body: impl FnOnce(ChannelHeader, Sealed) -> UpstreamBody,
         now: Instant,
     ) {
@@ -169,6 +171,7 @@ impl Connection {
             mailbox_id: address.mailbox_id,
             epoch: address.epoch,
             cell_count,
+            marker,
             sent_at: now,
             is_sampled: self.open_cell_count + cell_count <= MAX_SAMPLED_CELLS,
         };
@@ -333,6 +336,7 @@ impl Connection {
             response,
             mailbox_id: request.mailbox_id,
             epoch: request.epoch,
+            marker: request.marker,
         }))
     }
 

@@ -1,0 +1,67 @@
+"""All nodes return to a snapshot of their volumes, which keeps each file's identity."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import (
+    Session,
+    assert_complete_or_told,
+    create_group,
+    create_notes,
+    decode_blobs,
+)
+from harness.processes import wait_until
+
+NOTES = create_notes(5)
+
+
+def lose_sent_blobs(root, has_trigger):
+    """Returns a sender of `NOTES` and its recipient. The control takes the snapshot after the send."""
+    cluster = Cluster(root, options=["--shards", 4])
+    phone, laptop = create_group(cluster.start_all(), "phone laptop")
+    if not has_trigger:
+        phone.send_blobs(NOTES)
+    cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
+    # Hard links keep the inodes of the files that a node deletes or replaces.
+    for name in cluster.nodes:
+        shutil.copytree(cluster.directory / name, root / "inodes" / name, copy_function=os.link)
+        shutil.copytree(cluster.directory / name, root / "contents" / name)
+    cluster.start_processes(*cluster.nodes)
+    cluster.wait_until_healthy()
+    if has_trigger:
+        phone.send_blobs(NOTES)
+
+    cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
+    for path in os.scandir("/dev/shm"):
+        os.unlink(path)
+    for name in cluster.nodes:
+        directory = cluster.directory / name
+        for path in [path for path in directory.rglob("*") if path.is_file()]:
+            path.unlink()
+        shutil.copytree(
+            root / "inodes" / name, directory, copy_function=os.link, dirs_exist_ok=True
+        )
+        shutil.copytree(root / "contents" / name, directory, dirs_exist_ok=True)
+    cluster.start_processes(*cluster.nodes)
+    cluster.wait_until_healthy()
+    return phone, laptop
+
+
+def test_sender_repeats_its_uploads_when_it_connects(root, has_trigger):
+    """Bug 33.4. The sender's first probe would follow after more than a minute."""
+    phone, laptop = lose_sent_blobs(root, has_trigger)
+
+    with Session(phone) as session:
+        wait_until(lambda: session.get_sync_state() in ("synced", "waiting"), 180)
+        assert phone.get_status()["wait_cause"] == ("relay_data_loss" if has_trigger else None)
+        assert wait_until(lambda: decode_blobs(laptop.receive_inbox(5)[1]) == NOTES, 180)
+
+
+@pytest.mark.known_issue("33.4")
+def test_recipient_that_connects_before_the_sender_is_not_falsely_synced(root, has_trigger):
+    _, laptop = lose_sent_blobs(root, has_trigger)
+
+    assert_complete_or_told(laptop, NOTES)
