@@ -166,11 +166,8 @@ fn excuses_a_reported_loss_only_for_an_unfinished_upload_of_a_removed_sender() {
 
 #[test]
 fn excuses_a_reported_loss_of_a_sent_blob_only_if_it_may_be_evicted_and_both_holders_are_removed() {
-    let count_lost = |has_clock_advanced, steps: &[Step]| {
+    let count_lost = |advance: Option<(usize, char)>, steps: &[Step]| {
         let mut history = GroupHistory::default();
-        if has_clock_advanced {
-            history.record_clock_advance();
-        }
         let confirmation = Observation::Sent {
             sender: 'a',
             seq: 1,
@@ -182,7 +179,11 @@ fn excuses_a_reported_loss_of_a_sent_blob_only_if_it_may_be_evicted_and_both_hol
             last_seq: 1,
         };
         let members = ['a', 'b', 'c'].map(join);
-        for step in [&members[..], &[queue(1), confirmation], steps, &[report]].concat() {
+        let steps = [&members[..], &[queue(1), confirmation], steps, &[report]].concat();
+        for (index, step) in steps.into_iter().enumerate() {
+            if let Some((_, device)) = advance.filter(|advance| advance.0 == index) {
+                history.record_clock_advance(device);
+            }
             history.record(step);
         }
         history.compute_final_verdict().violations.lost
@@ -190,11 +191,16 @@ fn excuses_a_reported_loss_of_a_sent_blob_only_if_it_may_be_evicted_and_both_hol
     let [remove_sender, remove_holder] = ['a', 'b'].map(|device| Observation::Removed { device });
     let hold = receive('b', 1);
 
-    assert_eq!(count_lost(true, &[hold, remove_sender, remove_holder]), 0);
-    assert_eq!(count_lost(false, &[hold, remove_sender, remove_holder]), 1);
-    assert_eq!(count_lost(true, &[remove_sender, remove_holder]), 1);
-    assert_eq!(count_lost(true, &[hold, remove_sender]), 1);
-    assert_eq!(count_lost(true, &[hold, remove_holder]), 1);
+    // The send is step 3, and its confirmation step 4.
+    let (steps, advance) = ([hold, remove_sender, remove_holder], Some((5, 'a')));
+    assert_eq!(count_lost(advance, &steps), 0);
+    assert_eq!(count_lost(Some((6, 'b')), &steps), 0);
+    assert_eq!(count_lost(None, &steps), 1);
+    assert_eq!(count_lost(Some((3, 'a')), &steps), 1);
+    assert_eq!(count_lost(Some((5, 'c')), &steps), 1);
+    assert_eq!(count_lost(advance, &[remove_sender, remove_holder]), 1);
+    assert_eq!(count_lost(advance, &[hold, remove_sender]), 1);
+    assert_eq!(count_lost(advance, &[hold, remove_holder]), 1);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{
 };
 
 use sorrel_client::ConnectionState;
-use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode, SyncState};
+use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, DeviceError, DeviceId, LinkCode, SyncState};
 use sorrel_wire::MailboxId;
 use sorrel_workload::history::Observation;
 use sorrel_workload::{Blob, DeviceAction};
@@ -202,7 +202,10 @@ impl GroupState {
             DeviceAction::Reconnect => member.disconnect_count -= 1,
             DeviceAction::AdvanceClock { offset_ms } => {
                 member.clock_offset_ms += offset_ms;
-                self.tracker.record_clock_advance();
+                // No release timer is shorter.
+                if u128::from(member.clock_offset_ms) >= DEFAULT_RELEASE_AFTER.as_millis() / 8 {
+                    self.tracker.record_clock_advance(index);
+                }
             }
             DeviceAction::AddMember => return Some(self.add_device()),
             DeviceAction::Destroy { remover } => {

@@ -257,8 +257,8 @@ impl GroupTracker {
         })
     }
 
-    pub fn record_clock_advance(&mut self) {
-        self.history.record_clock_advance();
+    pub fn record_clock_advance(&mut self, member: u16) {
+        self.history.record_clock_advance(member);
     }
 
     pub fn compute_loss_verdict(&self) -> Verdict {

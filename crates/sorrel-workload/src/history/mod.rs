@@ -94,7 +94,6 @@ pub enum Observation<D> {
 pub struct GroupHistory<D> {
     members: Vec<Member<D>>,
     verdict: Verdict,
-    has_clock_advanced: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -105,6 +104,8 @@ struct Member<D> {
     digests: Vec<PayloadDigest>,
     sent_through: u64,
     delivered_through: u64,
+    /// The indexes of the members whose clocks have jumped while a blob of this one was not delivered.
+    evictor_indexes: Vec<usize>,
     /// What this member has received from each sender, by member index.
     receptions: Vec<Reception>,
 }
@@ -122,7 +123,6 @@ impl<D> Default for GroupHistory<D> {
         Self {
             members: Vec::new(),
             verdict: Verdict::default(),
-            has_clock_advanced: false,
         }
     }
 }
@@ -231,10 +231,21 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
         })
     }
 
-    /// Records that a member's clock has jumped ahead. It may then evict an absent member's copy of a
-    /// blob with two holders, which is lost if both are destroyed.
-    pub fn record_clock_advance(&mut self) {
-        self.has_clock_advanced = true;
+    /// Records that the clock of `device` has jumped far enough for a release. If a sender has undelivered blobs,
+    /// `device` may then evict the copies of those that it holds, which are lost if both holders are destroyed.
+    pub fn record_clock_advance(&mut self, device: D) {
+        let Some(index) = self
+            .members
+            .iter()
+            .position(|member| member.device == device)
+        else {
+            return;
+        };
+        for sender in &mut self.members {
+            if sender.delivered_through < sender.count_blobs() {
+                sender.evictor_indexes.push(index);
+            }
+        }
     }
 
     /// Records that the member `device` has requested a sync, which must bring every `sent` blob.
@@ -314,6 +325,7 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             digests: Vec::new(),
             sent_through: 0,
             delivered_through: 0,
+            evictor_indexes: Vec::new(),
             receptions,
         });
     }
@@ -395,7 +407,10 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
         };
         // Uploads overlap, so a later blob can have arrived.
         let is_unfinished = seq > self.members[sender].sent_through;
-        let may_be_evicted = self.has_clock_advanced && is_held_by(true);
+        let has_evictor = (self.members[sender].evictor_indexes.iter()).any(|&index| {
+            index == sender || self.members[index].receptions[sender].has_received(seq)
+        });
+        let may_be_evicted = has_evictor && is_held_by(true);
         self.members[sender].is_removed && !is_held_by(false) && (is_unfinished || may_be_evicted)
     }
 
