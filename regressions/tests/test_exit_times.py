@@ -1,11 +1,14 @@
 """A server exits in its documented time."""
 
+import re
+import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from harness.processes import SETUP_TIMEOUT_S, SORREL, run_command
+from harness.processes import SETUP_TIMEOUT_S, SORREL, require, run_command, wait_until
 
 # The limit of docs/gateway.md. A node has none, and needs less.
 EXIT_TIMEOUT_S = 17
@@ -34,3 +37,31 @@ def test_exit_does_not_wait_for_a_name_lookup(root, kind):
         process.terminate()
 
         assert process.wait(EXIT_TIMEOUT_S) == 0
+
+
+def is_caught(process_id, signal_number):
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(re.search(r"SigCgt:\s*(\w+)", status)[1], 16) >> (signal_number - 1) & 1
+
+
+@pytest.mark.parametrize("kind", ["gateway", "node"])
+def test_signal_during_the_installation_of_its_handler_stops_the_server(
+    root, has_trigger, timeout_s, kind
+):
+    """The trigger delays each return from `sigaction`. The control signals a running server."""
+    arguments = ["--dir", root / "relay", "--node", "127.0.0.1:7400", "--replicas", 1]
+    run_command(SORREL, "cluster", "create", *arguments, "--gateway", "127.0.0.1:7500")
+    options = ["-einject=rt_sigaction:delay_exit=500ms"] if has_trigger else []
+    command = [SORREL, kind, "--config", root / f"relay/{kind}-0/config.toml"]
+    # With `-D`, the server is the child process.
+    process = subprocess.Popen(["strace", "-D", "-qq", "-o/dev/null", *options, *command])
+
+    def has_handler():
+        is_server = Path(f"/proc/{process.pid}/comm").read_text() == "sorrel\n"
+        return is_server and is_caught(process.pid, signal.SIGTERM)
+
+    require(wait_until(has_handler, SETUP_TIMEOUT_S, 0.01), "the server has no handler")
+    time.sleep(0 if has_trigger else 1)
+    process.terminate()
+
+    assert wait_until(lambda: process.poll() is not None, min(timeout_s, 60))

@@ -83,8 +83,8 @@ impl ServerCommand {
         if arguments.no_core_dump {
             disable_core_dumps().context("cannot disable core dumps")?;
         }
-        install_logger(arguments.log_file.as_deref())?;
         start_signal_thread(STOP_TIMEOUT, reopen_log_file)?;
+        install_logger(arguments.log_file.as_deref())?;
         tracing::info!(version = RELEASE_VERSION, "starting");
         if arguments.exit_on_stdin_close {
             spawn_thread("stdin-watch", || {
