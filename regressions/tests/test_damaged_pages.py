@@ -125,7 +125,6 @@ def test_damaged_run_directories_on_all_replicas_lose_no_blob(root, has_trigger,
     assert result.returncode == 0 or "the relay may have lost data; sync phone" in result.stderr
 
 
-@pytest.mark.known_issue("21.41")
 def test_device_is_synced_after_every_damaged_run_directory_is_reconstructed(
     root, has_trigger, timeout_s
 ):

@@ -3,7 +3,6 @@
 import contextlib
 import os
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_groups, decode_blobs
 from harness.isolation import mount_image, mount_volume
@@ -69,7 +68,6 @@ def test_relay_refuses_and_delivers_at_a_btrfs_quota(root, has_trigger, timeout_
     assert session.wait_for_event("sent", timeout_s, key=key)
 
 
-@pytest.mark.known_issue("52.2")
 def test_sends_resume_after_the_cells_that_filled_a_quota_are_delivered(
     root, has_trigger, timeout_s
 ):

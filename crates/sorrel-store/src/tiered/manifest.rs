@@ -47,7 +47,7 @@ pub(super) struct Manifest {
 pub(super) struct Checkpoint {
     pub position: LogPosition,
     pub metadata: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// The epoch that starts at `position`, and the one after it. The secrets of earlier epochs
+    /// The epoch that continues at `position`, and the one after it. The secrets of earlier epochs
     /// exist nowhere, so their records are unreadable even with the storage key.
     pub epochs: [LogEpoch; 2],
 }

@@ -273,6 +273,33 @@ impl Memtable {
         self.record_bytes -= std::mem::replace(stored_record, record).value.len();
     }
 
+    /// Applies the changes of `newer`, which follow this memtable's and no deletion. `get_summary` supplies the
+    /// summary of a mailbox before both.
+    pub fn absorb_changes(
+        &mut self,
+        hasher: &KeyHasher,
+        newer: &Self,
+        get_summary: impl Fn(&MailboxId) -> Summary,
+    ) {
+        for (key, MemoryEntry { body, marker }) in newer.entries.iterate_entries() {
+            let mailbox_id = key.mailbox_id;
+            let mut editor = self.edit_mailbox(hasher, mailbox_id, || get_summary(&mailbox_id));
+            if marker.is_shadowing || body.is_none() {
+                editor.insert_marker(key.cell_id, marker.generation, marker.is_shadowing);
+            }
+            if let Some(body) = body {
+                editor.insert_cell(key.cell_id, body.clone());
+            }
+        }
+        for (mailbox_id, changes) in newer.mailboxes.iterate_entries() {
+            let merged = self.find_mailbox(hasher, mailbox_id);
+            assert_eq!(merged.map(|merged| merged.summary), Some(changes.summary));
+        }
+        for (mailbox_id, record) in newer.records.iterate_entries() {
+            self.insert_record(hasher, *mailbox_id, record.clone());
+        }
+    }
+
     /// Empties the memtable for reuse and moves its bodies to `spare_bodies`. It keeps the capacity
     /// that it needed, because fresh pages cost more than everything else that an append does.
     pub fn clear_for_reuse(&mut self, spare_bodies: &mut Vec<Body>) {

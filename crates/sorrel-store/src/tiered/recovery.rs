@@ -172,29 +172,44 @@ pub(super) fn open_log_file(
         })
 }
 
-/// Visits the records of `epoch`, which starts at `position`, and returns where it ends.
+/// Returns whether a frame after `previous_position` may come next, when a replay from `start` is at
+/// `position`. An [extended](super::TieredStore::extend_blocked_checkpoint) checkpoint covers the first frames.
+pub(super) fn is_next_frame(
+    previous_position: LogPosition,
+    start: LogPosition,
+    position: LogPosition,
+) -> bool {
+    previous_position == position || (previous_position < start && position == start)
+}
+
+/// Visits the records of `epoch` after `start`, and returns where it ends.
 pub(super) fn replay_epoch(
     file: &dyn File,
     storage_key: &StorageKey,
     epoch: LogEpoch,
-    mut position: LogPosition,
+    start: LogPosition,
     mut visit_record: impl FnMut(Record<'_>),
 ) -> Result<LogTail, StoreError> {
     let mut reader = FrameReader::new(file, epoch.derive_keys(storage_key))?;
 
-    let (mut last_frame_offset, mut offset) = (0, 0);
+    let (mut last_frame_offset, mut offset, mut position) = (0, 0, start);
     while let Some(mut frame) = reader.read_frame()? {
-        if frame.previous_position != position {
+        if !is_next_frame(frame.previous_position, start, position) {
             let detail = format!(
                 "log ends at position={} but continues after position={}",
                 position.0, frame.previous_position.0
             );
             return Err(StoreError::Corrupt { detail });
         }
+        let mut covered_count = position.0 - frame.previous_position.0;
         while !frame.records.is_empty() {
             let record = decode_record(&mut frame.records).ok_or_else(|| StoreError::Corrupt {
                 detail: format!("log record after position={} is malformed", position.0),
             })?;
+            if covered_count > 0 {
+                covered_count -= 1;
+                continue;
+            }
             visit_record(record);
             position.0 += 1;
         }

@@ -20,7 +20,7 @@ use super::log::record::{Control, Record, decode_record};
 use super::log::{self, LogEpoch};
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::records::{RecordChange, find_in_memtables, read_from_layers};
-use super::recovery::{load_shard, open_log_file, remove_unlisted_runs};
+use super::recovery::{is_next_frame, load_shard, open_log_file, remove_unlisted_runs};
 use super::run::Run;
 use super::run::flush::Flush;
 use super::run::page_cache::PageCache;
@@ -125,6 +125,7 @@ impl Salvage<'_> {
     ) -> Result<(), StoreError> {
         for record in &manifest.shards {
             let context = self.context;
+            let mut complete_ranges = Vec::new();
             let ranges = load_shard(context, record, &mut self.state, |descriptor, range| {
                 let file_system = &*context.file_system;
                 match Run::open_file(
@@ -135,9 +136,13 @@ impl Salvage<'_> {
                     &context.fault_counter,
                 ) {
                     Err(StoreError::CorruptShard { .. }) => Ok(None),
-                    run => run?
-                        .reconstruct_directory(&context.config.digest_key, range)
-                        .map(Some),
+                    run => {
+                        let mut run = run?;
+                        let is_complete =
+                            run.reconstruct_directory(&context.config.digest_key, range)?;
+                        complete_ranges.extend(is_complete.then_some(range));
+                        Ok(Some(run))
+                    }
                 }
             })?;
             if ranges.is_empty() && !damaged_shards.contains(&record.shard) {
@@ -148,7 +153,16 @@ impl Salvage<'_> {
             let rebuild = Rebuild::new(self.context, input, false, options.slice_bytes, rng);
             let rebuilt = rebuild.write_runs(self.context)?;
             let ranges = ranges.into_iter().filter(|range| range.first <= range.last);
-            self.lost_data.ranges.extend(ranges.map(LostRange::from));
+            // Each entry of `complete_ranges` stands for one run. Another layer's may have the same range.
+            self.lost_data.ranges.extend(ranges.map(|range| {
+                let index = complete_ranges.iter().position(|other| *other == range);
+                LostRange {
+                    cells: index
+                        .map(|index| complete_ranges.swap_remove(index))
+                        .map(|_| Vec::new()),
+                    ..range.into()
+                }
+            }));
             self.lost_data
                 .ranges
                 .extend_from_slice(&rebuilt.lost_ranges);
@@ -184,13 +198,21 @@ impl Salvage<'_> {
                     }
                     Err(error) => return Err(error),
                 };
-                self.lost_data.has_log_gap |= frame.previous_position != self.position;
-                self.position = self.position.max(frame.previous_position);
+                let (start, previous_position) =
+                    (manifest.checkpoint.position, frame.previous_position);
+                self.lost_data.has_log_gap |=
+                    !is_next_frame(previous_position, start, self.position);
+                self.position = self.position.max(previous_position);
+                let mut covered_count = start.0.saturating_sub(previous_position.0);
                 while !frame.records.is_empty() {
                     let Some(record) = decode_record(&mut frame.records) else {
                         self.lost_data.has_log_gap = true;
                         break;
                     };
+                    if covered_count > 0 {
+                        covered_count -= 1;
+                        continue;
+                    }
                     self.apply_record(record)?;
                     self.position.0 += 1;
                 }

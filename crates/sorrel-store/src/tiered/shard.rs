@@ -200,16 +200,36 @@ impl Shard {
 
     pub fn freeze_memtable(&mut self) {
         let memtable = std::mem::replace(&mut self.active, std::mem::take(&mut self.spare));
-        self.frozen = Some(Frozen {
-            previous_summaries: match memtable.is_after_deletion {
-                true => SummaryTable::default(),
-                false => self.cold.summaries.clone(),
-            },
-            memtable: Arc::new(memtable),
+        let previous_summaries = match memtable.is_after_deletion {
+            true => SummaryTable::default(),
+            false => self.cold.summaries.clone(),
+        };
+        self.frozen = Some(self.build_frozen(Arc::new(memtable), previous_summaries));
+    }
+
+    /// Moves the active memtable's changes into the frozen one, which no flush may be reading.
+    pub fn extend_frozen_memtable(&mut self, hasher: &KeyHasher) {
+        let mut frozen = self
+            .frozen
+            .take()
+            .expect("a checkpoint freezes every shard");
+        if self.active.is_after_deletion {
+            return self.freeze_memtable();
+        }
+        let memtable = Arc::get_mut(&mut frozen.memtable).expect("no flush is running");
+        let get_summary = |mailbox_id: &_| frozen.previous_summaries.get_summary(mailbox_id);
+        memtable.absorb_changes(hasher, &std::mem::take(&mut self.active), get_summary);
+        self.frozen = Some(self.build_frozen(frozen.memtable, frozen.previous_summaries));
+    }
+
+    fn build_frozen(&self, memtable: Arc<Memtable>, previous_summaries: SummaryTable) -> Frozen {
+        Frozen {
+            previous_summaries,
+            memtable,
             generations: self.generations,
             cell_count: self.totals.summary.cell_count,
             record_totals: self.record_totals.clone(),
-        });
+        }
     }
 
     /// Takes the summaries with the frozen memtable's changes. No lookup notices, because that memtable

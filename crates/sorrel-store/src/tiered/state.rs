@@ -179,6 +179,16 @@ impl State {
         std::mem::take(&mut self.active_bytes)
     }
 
+    /// Adds the active memtables to the frozen ones, and returns the memory of those.
+    pub fn extend_frozen_memtables(&mut self) -> usize {
+        for shard in &mut self.shards {
+            shard.extend_frozen_memtable(&self.hasher);
+        }
+        self.active_bytes = 0;
+        let frozen_shards = self.shards.iter().flat_map(|shard| &shard.frozen);
+        (frozen_shards.map(|frozen| frozen.memtable.get_footprint_bytes())).sum()
+    }
+
     fn edit_shard(
         &mut self,
         id: ShardId,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sorrel_store::executor::TaskQueue;
+use sorrel_store::executor::{Executor, TaskQueue};
 use sorrel_store::{ShardId, Store, StoreConfig, StoreError, StoreOptions};
 
 use crate::common::{SHARD_COUNT, create_config, create_mailbox_id};
@@ -293,4 +293,63 @@ fn remove_in_small_commits(is_flushed: bool) -> Result<(), StoreError> {
 fn removals_continue_on_a_filled_disk_while_a_flush_exceeds_the_reserve() {
     remove_in_small_commits(true).unwrap();
     remove_in_small_commits(false).expect("known issue 20.232");
+}
+
+/// Returns a node on a full disk, whose flush of 3,000 cells has waited for space while 2,990 were removed.
+fn create_node_with_blocked_flush() -> Node {
+    let mut node = Node::create(create_reserve_options());
+    for first in (0..3000).step_by(50) {
+        node.append_cells(0, first..first + 50).unwrap();
+    }
+    node.run_seconds(5);
+    set_free_bytes(&node, 0);
+    node.run_seconds(20);
+    assert_eq!(node.list_run_names(), [""; 0]);
+    node.remove_cells(0, 10..3000).unwrap();
+    node.store.request_sync();
+    while node.executor.run_task(TaskQueue::Log) {}
+    node
+}
+
+#[test]
+fn flush_that_waits_for_space_omits_the_cells_that_are_removed_meanwhile() {
+    let mut node = create_node_with_blocked_flush();
+
+    node.run_seconds(5);
+
+    node.append_cells(1, 0..50).unwrap();
+    assert_eq!(node.store.get_usage().cell_count, 60);
+}
+
+#[test]
+fn extended_checkpoint_survives_power_loss_after_each_operation() {
+    for operation_count in 0..60 {
+        let mut node = create_node_with_blocked_flush();
+        node.disk.fail_after_operations(Some(operation_count));
+        let mut durable_count = 10;
+        for second_count in 1..4 {
+            let now = node.now + Duration::from_secs(second_count);
+            if node.store.run_maintenance(now).is_err() {
+                break;
+            }
+            let result = node.remove_cells(0, durable_count - 1..durable_count);
+            node.store.request_sync();
+            for _ in 0..8 {
+                node.executor.wait_for_tasks();
+                node.store.poll_durable_position().ok();
+            }
+            let position = node.store.poll_durable_position().ok();
+            durable_count -=
+                u32::from(result.is_ok_and(|applied| Some(applied.position) <= position));
+        }
+        for seed in 1..5 {
+            let disk = node.disk.recover_after_power_loss(seed);
+            let node = Node::open(disk, create_reserve_options(), seed).unwrap();
+            let usage = node.store.get_usage();
+            let expected_counts = u64::from(durable_count - 1)..=durable_count.into();
+            assert!(expected_counts.contains(&usage.cell_count), "{usage:?}");
+            assert_eq!(usage.cell_count + usage.tombstone_count, 3000);
+            assert_eq!(usage.fault_count, 0);
+        }
+    }
 }

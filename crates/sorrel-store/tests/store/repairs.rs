@@ -287,6 +287,34 @@ fn damaged_or_missing_run_at_start_costs_only_its_cells() {
     }
 }
 
+/// Returns whether the lost ranges say that they lack no cell and no record.
+fn is_every_cell_proven(node: &Node) -> bool {
+    let ranges = LostData::load(&node.store).unwrap().ranges;
+    (ranges.iter()).all(|lost| lost.cells.as_ref().is_some_and(Vec::is_empty))
+}
+
+#[test]
+fn damaged_record_beside_a_damaged_directory_counts_as_lost() {
+    let mut node = Node::create(StoreOptions::default());
+    let record = create_record(true, 0, 200);
+    let update = Update {
+        record: Some(&record),
+        ..Update::from_appends(create_mailbox_id(0), &[])
+    };
+    node.store.apply_update(update).unwrap();
+    node.store.write_checkpoint().unwrap();
+    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
+    let file_bytes = node.disk.read_files()[&name].len();
+    for offset in [file_bytes - 200, file_bytes - 1] {
+        assert!(node.disk.flip_bit(&name, offset));
+    }
+
+    let node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+
+    assert_eq!(node.store.get_usage().record_count, 0);
+    assert!(!is_every_cell_proven(&node));
+}
+
 #[test]
 fn damaged_directories_at_start_cost_no_cell_and_no_record() {
     let mut node = Node::create(StoreOptions::default());
@@ -313,6 +341,7 @@ fn damaged_directories_at_start_cost_no_cell_and_no_record() {
     for seed in 1..3 {
         node = Node::open(node.disk, StoreOptions::default(), seed).unwrap();
         assert!((0..100).all(|index| has_lost_mailbox(&node, index)));
+        assert!(is_every_cell_proven(&node));
         assert_same_contents(&mut node.store, &mut model);
     }
 }
@@ -354,6 +383,7 @@ fn damaged_body_beside_a_damaged_directory_is_never_returned() {
         assert!(disk.flip_bit(&name, file_bytes - offset / 100));
         let mut node = Node::open(disk, StoreOptions::default(), 1).unwrap();
         assert_eq!(count_readable_cells(&mut node), 19, "offset={offset}");
+        assert!(!is_every_cell_proven(&node), "offset={offset}");
     }
 }
 

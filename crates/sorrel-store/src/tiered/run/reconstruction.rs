@@ -22,16 +22,22 @@ type SolvedCell = (u32, MailboxId);
 impl Run {
     /// Lists the intact cells in `range`, the markers whose mailbox the cells around them show, and the
     /// records. The result has no summaries and no filter, so only a rebuild may read it.
+    ///
+    /// Returns whether that is every cell and every record of the run. Only markers are then missing.
     pub fn reconstruct_directory(
-        mut self,
+        &mut self,
         digest_key: &DigestKey,
         range: MailboxRange,
-    ) -> Result<Self, StoreError> {
-        let mut known_ids = self.reconstruct_fences(digest_key)?;
+    ) -> Result<bool, StoreError> {
+        let (mut known_ids, has_all_records) = self.reconstruct_fences(digest_key)?;
         let mut cells = self.solve_mailbox_ids()?;
         cells.retain(|(_, id)| range.contains(id));
         known_ids.insert(self.descriptor.last_id);
         known_ids.extend(self.find_ids_in_directory(&cells)?);
+        // A repetition proves less, because equal damage to adjacent bodies repeats a wrong ID.
+        let has_all_cells = cells.len() == self.descriptor.cell_count as usize
+            && cells.is_sorted_by_key(|(_, id)| *id)
+            && cells.iter().all(|(_, id)| known_ids.contains(id));
         let repetitions = cells.windows(2).filter(|pair| pair[0].1 == pair[1].1);
         known_ids.extend(repetitions.map(|pair| pair[0].1));
         cells.retain(|(_, id)| known_ids.contains(id));
@@ -51,7 +57,7 @@ impl Run {
         }
         self.directory = index_directory(&mailboxes);
         self.is_directory_reconstructed = true;
-        Ok(self)
+        Ok(has_all_cells && has_all_records)
     }
 
     fn solve_mailbox_ids(&self) -> Result<Vec<SolvedCell>, StoreError> {

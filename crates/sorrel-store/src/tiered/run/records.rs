@@ -215,11 +215,12 @@ impl Run {
         }
     }
 
-    /// Sets the fences of the pages before the first damaged ciphertext, and returns their records' IDs.
+    /// Sets the fences of the pages before the first damaged ciphertext, and returns their records' IDs,
+    /// and whether no ciphertext is damaged.
     pub(super) fn reconstruct_fences(
         &mut self,
         digest_key: &DigestKey,
-    ) -> Result<BTreeSet<MailboxId>, StoreError> {
+    ) -> Result<(BTreeSet<MailboxId>, bool), StoreError> {
         let mut section = vec![0; self.descriptor.record_bytes as usize];
         self.read_bytes(
             &mut section,
@@ -258,7 +259,7 @@ impl Run {
             let extent = Extent { offset, byte_count };
             (self.records.fences).extend(last_id.map(|last_id| Fence { last_id, extent }));
         }
-        Ok(mailbox_ids)
+        Ok((mailbox_ids, offset == section.len()))
     }
 
     /// Decrypts the ciphertext at `offset` of `section` by trying each length, up to a zeroed part.
