@@ -3,13 +3,11 @@
 import shutil
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, decode_blobs, select_events
 from harness.processes import wait_until
 
 
-@pytest.mark.known_issue("33.3")
 def test_return_to_the_original_directory_hides_no_sent_blob(
     root, has_trigger, wrong_answer_timeout_s
 ):

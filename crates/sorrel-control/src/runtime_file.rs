@@ -5,8 +5,9 @@
 
 use std::fs::{DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::SystemTime;
 
 use rustix::fs::OFlags;
 use sorrel_net::config::create_private_directory;
@@ -14,7 +15,11 @@ use sorrel_net::secrets::{NodeSecrets, Secret};
 use sorrel_relay::NodeConfig;
 use sorrel_wire::keys::derive_bytes;
 
-const FORMAT_VERSION: u8 = 1;
+/// Of the position file, and of the runtime files of earlier releases.
+const UNBOUND_VERSION: u8 = 1;
+
+/// The checksum also covers the identity of the file, so a copy proves nothing.
+const BOUND_VERSION: u8 = 2;
 
 const CHECKSUM_BYTES: usize = 16;
 
@@ -29,11 +34,23 @@ pub struct RuntimeFile<const VALUE_COUNT: usize = 3> {
     file: Option<File>,
     /// It depends on the kernel's boot ID, so the file proves nothing after a reboot even if it is on a disk.
     checksum_key: Secret,
+    /// The device, inode and birth time of a runtime file.
+    file_id: Option<[u64; 3]>,
 }
 
 impl RuntimeFile {
     /// Applies if neither `runtime_directory` nor `$RUNTIME_DIRECTORY` is set.
     pub const DEFAULT_DIRECTORY: &str = "/dev/shm";
+
+    /// Makes the files of the node and of its control plane prove nothing. Neither may be in use.
+    pub fn clear_files(config: &NodeConfig, secrets: &NodeSecrets) -> io::Result<()> {
+        for extension in ["node", "control", "clock"] {
+            if let Some(file) = Self::open(config, secrets, extension)?.file {
+                file.write_all_at(&[0; MAX_FILE_BYTES], 0)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
@@ -76,8 +93,11 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
         };
         let boot_id = std::fs::read(BOOT_ID_PATH).unwrap_or_default();
         let key = derive_bytes("runtime file key", &[&secrets.storage_key.0, &boot_id]);
-        let checksum_key = Secret(key);
-        Ok(Self { file, checksum_key })
+        Ok(Self {
+            file_id: file.as_ref().map(read_file_id).transpose()?,
+            file,
+            checksum_key: Secret(key),
+        })
     }
 
     /// Opens or creates a file of the same format in the state directory, which is valid after a reboot
@@ -90,7 +110,13 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
         Ok(Self {
             file: Some(file),
             checksum_key: Secret(derive_bytes("position file key", &[&secrets.storage_key.0])),
+            file_id: None,
         })
+    }
+
+    /// Returns when the file was created, if its file system records that. No copy keeps it.
+    pub fn read_birth_time_ns(&self) -> Option<u64> {
+        read_birth_time_ns(self.file.as_ref()?)
     }
 
     /// Like [`Self::write_values`], with an fsync.
@@ -99,7 +125,7 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
         self.file.as_ref().map_or(Ok(()), File::sync_data)
     }
 
-    /// Returns the last written values, or `None` if the file is new, damaged or from another boot.
+    /// Returns the last written values, or `None` if the file is new, damaged, copied or from another boot.
     pub fn read_values(&self) -> Option<[u64; VALUE_COUNT]> {
         let mut bytes = [0; MAX_FILE_BYTES];
         self.file
@@ -108,24 +134,33 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
             .ok()?;
         let (chunks, _) = bytes[1..].as_chunks();
         let values = chunks.first_chunk()?.map(u64::from_le_bytes);
-        (self.encode_values(values) == bytes).then_some(values)
+        let file_id = self.file_id.filter(|_| bytes[0] == BOUND_VERSION);
+        (self.encode_values(file_id, values) == bytes).then_some(values)
     }
 
     /// Replaces the values with one system call. After an error the caller must stop.
     pub fn write_values(&self, values: [u64; VALUE_COUNT]) -> io::Result<()> {
-        let write =
-            |file: &File| file.write_all_at(&self.encode_values(values)[..Self::FILE_BYTES], 0);
+        let bytes = self.encode_values(self.file_id, values);
+        let write = |file: &File| file.write_all_at(&bytes[..Self::FILE_BYTES], 0);
         self.file.as_ref().map_or(Ok(()), write)
     }
 
-    fn encode_values(&self, values: [u64; VALUE_COUNT]) -> [u8; MAX_FILE_BYTES] {
+    fn encode_values(
+        &self,
+        file_id: Option<[u64; 3]>,
+        values: [u64; VALUE_COUNT],
+    ) -> [u8; MAX_FILE_BYTES] {
         let mut bytes = [0; MAX_FILE_BYTES];
-        bytes[0] = FORMAT_VERSION;
+        bytes[0] = file_id.map_or(UNBOUND_VERSION, |_| BOUND_VERSION);
         let (contents, checksum) = bytes[..Self::FILE_BYTES]
             .split_last_chunk_mut::<CHECKSUM_BYTES>()
             .expect("it fits");
         contents[1..].copy_from_slice(values.map(u64::to_le_bytes).as_flattened());
-        *checksum = derive_bytes("runtime file", &[&self.checksum_key.0, contents]);
+        let key = &self.checksum_key.0;
+        *checksum = match file_id.map(|id| id.map(u64::to_le_bytes)) {
+            Some(id) => derive_bytes("runtime file", &[key, contents, id.as_flattened()]),
+            None => derive_bytes("runtime file", &[key, contents]),
+        };
         bytes
     }
 }
@@ -150,6 +185,17 @@ fn open_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+fn read_file_id(file: &File) -> io::Result<[u64; 3]> {
+    let metadata = file.metadata()?;
+    let birth_time_ns = read_birth_time_ns(file).unwrap_or_default();
+    Ok([metadata.dev(), metadata.ino(), birth_time_ns])
+}
+
+fn read_birth_time_ns(file: &File) -> Option<u64> {
+    let time = file.metadata().ok()?.created().ok()?;
+    Some(time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos() as u64)
+}
+
 fn describe_error(error: &io::Error, directory: &Path) -> io::Error {
     let message = format!("cannot use runtime_directory={directory:?}: {error}");
     io::Error::new(error.kind(), message)
@@ -167,6 +213,7 @@ mod tests {
         RuntimeFile {
             file: Some(open_file(&directory.join("file")).unwrap()),
             checksum_key: Secret([key_byte; 32]),
+            file_id: Some([1, 2, 3]),
         }
     }
 
@@ -182,12 +229,22 @@ mod tests {
     }
 
     #[test]
+    fn reads_version_2_only_from_the_same_file() {
+        let write_values = |path: &Path| open_with_key(path, 1).write_values(VALUES).unwrap();
+        let directory = Fixtures::new("runtime-file", 2).copy_directory("runtime", write_values);
+        let mut file = open_with_key(directory.path(), 1);
+        assert_eq!(file.read_values(), Some(VALUES));
+        file.file_id = Some([1, 4, 3]);
+        assert_eq!(file.read_values(), None);
+    }
+
+    #[test]
     fn ignores_new_and_damaged_files() {
         let directory = tempfile::tempdir().unwrap();
         let file = open_with_key(directory.path(), 1);
         assert_eq!(file.read_values(), None);
         for bit_index in 0..8 * RuntimeFile::<3>::FILE_BYTES {
-            let mut bytes = file.encode_values(VALUES);
+            let mut bytes = file.encode_values(file.file_id, VALUES);
             bytes[bit_index / 8] ^= 1 << (bit_index % 8);
             std::fs::write(directory.path().join("file"), bytes).unwrap();
             assert_eq!(file.read_values(), None, "bit_index={bit_index}");

@@ -20,6 +20,9 @@ const POSITION_WRITE_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct RuntimeRecord {
     runtime_file: RuntimeFile<4>,
+    /// The offset of the peers' clocks, which exposes a runtime file from a snapshot with memory.
+    clock_file: RuntimeFile<1>,
+    written_offset_ms: Option<i64>,
     /// `None` if the state directory is not writable.
     position_file: Option<Arc<RuntimeFile<4>>>,
     written: Arc<WrittenValues>,
@@ -38,6 +41,8 @@ impl RuntimeRecord {
         let position_file = RuntimeFile::open_durable(config, secrets).map(Arc::new);
         Ok(Self {
             runtime_file: RuntimeFile::open(config, secrets, "node")?,
+            clock_file: RuntimeFile::open(config, secrets, "clock")?,
+            written_offset_ms: None,
             position_file: position_file.inspect_err(log_position_error).ok(),
             written: Arc::default(),
         })
@@ -51,13 +56,32 @@ impl RuntimeRecord {
         read_history(self.position_file.as_ref()?)
     }
 
+    pub fn read_durable_file_id(&self) -> Option<u64> {
+        self.position_file.as_ref()?.read_birth_time_ns()
+    }
+
     pub fn read_loss_number(&self) -> u32 {
         let files = std::iter::once(&self.runtime_file).chain(self.position_file.as_deref());
         let numbers = files.filter_map(|file| Some(file.read_values()?[3] as u32));
         numbers.max().unwrap_or(0)
     }
 
-    pub fn write_history(&self, history: DiskHistory, loss_number: u32) -> io::Result<()> {
+    pub fn read_clock_offset_ms(&self) -> Option<i64> {
+        Some(self.clock_file.read_values()?[0].cast_signed())
+    }
+
+    /// `offset_ms` changes only with a heartbeat, so few calls write it.
+    pub fn write_history(
+        &mut self,
+        history: DiskHistory,
+        loss_number: u32,
+        offset_ms: Option<i64>,
+    ) -> io::Result<()> {
+        if let Some(offset_ms) = offset_ms
+            && self.written_offset_ms.replace(offset_ms) != Some(offset_ms)
+        {
+            self.clock_file.write_values([offset_ms.cast_unsigned()])?;
+        }
         let values = [
             history.incarnation.0,
             history.boot_id,

@@ -103,6 +103,7 @@ pub fn open_node(
     let options = NodeOptions {
         runtime_record: runtime_record.read_history(),
         durable_record: runtime_record.read_durable_history(),
+        durable_file_id: runtime_record.read_durable_file_id(),
         noted_loss_number: runtime_record.read_loss_number(),
         ..build_options(config, secrets)?
     };
@@ -140,6 +141,7 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
         node_id: config.node_id,
         runtime_record: None,
         durable_record: None,
+        durable_file_id: None,
         noted_loss_number: 0,
         disks_are_never_restored: config.disks_are_never_restored,
         omitted_clause: None,

@@ -16,7 +16,7 @@ use sorrel_wire::mailbox::{
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken};
 
-pub use self::replica_set::ReplicaSet;
+pub use self::replica_set::{PartnerSet, PartnerSets, ProcessTag, ReplicaSet};
 use crate::map::{Epoch, History, Incarnation, MapDelta, MapSettings, MapVersion};
 use crate::{GatewayEvent, GatewayRequest};
 
@@ -50,7 +50,7 @@ pub enum PeerMessage {
         /// The answer.
         vote: Vote,
         /// It counts only toward a majority of these replicas.
-        partners: ReplicaSet,
+        partners: PartnerSet,
     },
     /// Replicates an ack. It has no answer, and no epoch because a tombstone is valid in any.
     Remove(#[serde(deserialize_with = "deserialize_arc")] Arc<Removal>),
@@ -76,6 +76,10 @@ pub enum PeerMessage {
     /// Answers the `RequestCheck` with this ID. It follows every answer that its sender has given to these
     /// requests.
     LostRequests(RequestId, Vec<RequestId>),
+    /// Asks for a `ClockEcho` of this time, which shows that the link has outlasted it.
+    ClockProbe(Duration),
+    /// Answers a `ClockProbe`.
+    ClockEcho(Duration),
 }
 
 /// See [`PeerMessage::RequestCheck`].
@@ -187,6 +191,8 @@ pub struct Heartbeat {
     pub witnessed_generation: Option<Generation>,
     /// It waits for the receiver's `witnessed_generation`.
     pub is_request: bool,
+    /// Its wall clock, in milliseconds since 1970.
+    pub wall_time_ms: u64,
 }
 
 /// A period in which a node only drops partners. Its witnesses store each one before its disk does.
@@ -394,7 +400,7 @@ pub struct MailboxState {
     /// Changes whenever anything but an ack removes a live cell of the mailbox at the responder.
     pub release_count: u32,
     /// A seal counts only toward a majority of these replicas.
-    pub partners: ReplicaSet,
+    pub partners: PartnerSet,
 }
 
 /// The question of a [`SyncRequest`].
@@ -538,7 +544,7 @@ impl PeerMessage {
     pub fn is_control(&self) -> bool {
         match self {
             Self::Heartbeat(_) | Self::Map(..) | Self::MapRequest | Self::History(_) => true,
-            Self::Probe(_) | Self::Echo(..) => true,
+            Self::Probe(_) | Self::Echo(..) | Self::ClockProbe(_) | Self::ClockEcho(_) => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

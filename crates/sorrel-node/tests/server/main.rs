@@ -3,6 +3,7 @@
 mod cluster;
 mod deployment;
 mod duplicates;
+mod lost_time;
 
 use std::time::Duration;
 

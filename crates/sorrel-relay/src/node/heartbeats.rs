@@ -7,7 +7,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::context::Context;
 use super::context::generations::Answer;
-use crate::message::{Heartbeat, SpaceLevel};
+use crate::message::{Heartbeat, ProcessTag, SpaceLevel};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -69,6 +69,12 @@ pub fn handle_heartbeat(
     // What is known of a disk that is not intact stays, as the evidence against it.
     if is_intact {
         record_peer_state(context, node_id, heartbeat)?;
+    }
+    let tag = ProcessTag::from_boot_id(heartbeat.history.boot_id);
+    if std::mem::replace(&mut context.peers.get_peer(node_id).process_tag, tag) != tag
+        && context.peers.is_neighbor(node_id)
+    {
+        context.update_partner_sets();
     }
     let (version, was_live) = (context.map.get_version(), context.peers.is_live(node_id));
     let peer = context.peers.get_peer(node_id);

@@ -23,6 +23,8 @@ pub struct NodeOptions {
     pub runtime_record: Option<DiskHistory>,
     /// That record or an earlier one, from a file that survives a reboot. It can only expose a rollback.
     pub durable_record: Option<DiskHistory>,
+    /// The birth time of that file, in any unit, if its file system has one. It exposes a copy of the file.
+    pub durable_file_id: Option<u64>,
     /// The highest loss number that was saved with these records, or 0.
     pub noted_loss_number: u32,
     /// Every start is handled as after [`Input::NotRestored`].
@@ -67,6 +69,8 @@ pub enum StartClause {
     StopKeepsStartPulls,
     /// Both ends of a join first store a generation with its epoch.
     JoinNeedsGeneration,
+    /// A new link counts only once a heartbeat has shown that the process has lost no time.
+    NewLinkNeedsClockCheck,
 }
 
 impl NodeOptions {

@@ -10,7 +10,7 @@ use super::context::{Context, space};
 use super::record::RecordState;
 use super::subscriptions::Subscriptions;
 use crate::map::Epoch;
-use crate::message::{MailboxWrite, Operation, PeerMessage, Removal, ReplicaSet, RequestId, Vote};
+use crate::message::{MailboxWrite, Operation, PartnerSet, PeerMessage, Removal, RequestId, Vote};
 
 /// Applies `write` and sends the vote to `coordinator_id`.
 pub fn handle_write(
@@ -29,8 +29,8 @@ pub fn handle_write(
         epoch,
         vote,
         partners: match is_promise {
-            true => (context.partners).get_replica_set(context.get_shard(&write.mailbox_id)),
-            false => ReplicaSet::ALL,
+            true => (context.partners).get_partner_set(context.get_shard(&write.mailbox_id)),
+            false => PartnerSet::ALL,
         },
     };
     if is_promise {

@@ -100,6 +100,7 @@ pub fn build_options() -> NodeOptions {
         node_id: NodeId(0),
         runtime_record: None,
         durable_record: None,
+        durable_file_id: None,
         noted_loss_number: 0,
         disks_are_never_restored: false,
         omitted_clause: None,

@@ -10,7 +10,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::cluster::Cluster;
 use super::gateway::{Gateway, Route};
-use super::host::{Damage, DiskSnapshot, Host, IoFault};
+use super::host::{Damage, DiskSnapshot, Host, IoFault, MemorySnapshot};
 use super::network::Address;
 use super::options::{FrameFilter, MessageFilter, build_member};
 use super::process::Arrival;
@@ -137,9 +137,36 @@ impl Cluster {
         self.run_on_host(node_id, |host, world| {
             host.kill_process(world);
             host.replace_disk(snapshot.0.recover_after_power_loss(0));
-            host.damage = host.damage.max(Damage::Unrepaired);
-            host.rolled_back_incarnation = host.find_incarnation(world);
+            host.record_rollback(world);
         });
+    }
+
+    /// Copies a running machine with its memory. Its process then restarts.
+    pub fn take_memory_snapshot(&mut self, node_id: NodeId) -> Option<MemorySnapshot> {
+        (self.hosts.get_mut(&node_id)?).take_memory_snapshot(&mut self.world)
+    }
+
+    /// Returns the machine to `snapshot`, from which its process and its monotonic clock continue.
+    pub fn restore_memory_snapshot(&mut self, node_id: NodeId, snapshot: MemorySnapshot) {
+        self.run_on_host(node_id, |host, world| {
+            world.print_line(format_args!(
+                "{node_id:?} returns to a snapshot with memory"
+            ));
+            host.restore_memory_snapshot(world, snapshot);
+            host.record_rollback(world);
+        });
+    }
+
+    /// Resumes a node that has been paused for `duration`, during which its clock has stood still.
+    pub fn resume_suspended_node(&mut self, node_id: NodeId, duration: Duration) {
+        self.run_on_host(node_id, |host, _| host.stop_clock(duration));
+        self.start_node(node_id);
+    }
+
+    /// Sets the node's wall clock to `skew` ahead of the true time.
+    pub fn set_clock_skew(&mut self, node_id: NodeId, skew: Duration) {
+        self.world.has_clock_jump = true;
+        self.run_on_host(node_id, |host, _| host.clock_skew = skew);
     }
 
     /// Flips a bit before the zero padding of a random file whose name ends with `suffix`.

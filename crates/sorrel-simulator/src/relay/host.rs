@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_relay::map::{ClusterMap, Incarnation};
-use sorrel_relay::message::DiskHistory;
 use sorrel_store::executor::TaskQueue;
 use sorrel_store::{StoreError, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
@@ -13,7 +12,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::cpu::CpuBudget;
 use super::network::Address;
-use super::process::{Arrival, Process, open_store};
+use super::process::{Arrival, Process, RuntimeRecord, open_store};
 use super::violation::Violation;
 use super::world::{Event, World};
 use crate::engine::time::EventKey;
@@ -32,12 +31,16 @@ pub(super) struct Host {
     pub node_id: NodeId,
     pub disk: SimulatedFileSystem,
     /// The contents of the runtime file when the last process ended.
-    pub runtime_record: Option<DiskHistory>,
+    pub runtime_record: Option<RuntimeRecord>,
     pub process: Option<Process>,
     pub is_paused: bool,
     /// Without power a host drops packets. With power and no process it resets connections.
     pub has_power: bool,
     pub cpu: CpuBudget,
+    /// By how much its wall clock is ahead.
+    pub clock_skew: Duration,
+    /// By how much its monotonic clock is behind.
+    pub lost_duration: Duration,
     pub extra_disk_latency: Duration,
     pub extra_read_latency: Duration,
     /// The injected fault that makes an I/O error legitimate.
@@ -77,6 +80,15 @@ pub(super) enum Damage {
 #[derive(Clone)]
 pub struct DiskSnapshot(pub(super) SimulatedFileSystem);
 
+/// A machine with its memory.
+pub struct MemorySnapshot {
+    process: Process,
+    disk: SimulatedFileSystem,
+    runtime_record: Option<RuntimeRecord>,
+    taken_at: Duration,
+    lost_duration: Duration,
+}
+
 impl Host {
     pub fn new(node_id: NodeId) -> Self {
         Self {
@@ -87,6 +99,8 @@ impl Host {
             is_paused: false,
             has_power: true,
             cpu: CpuBudget::default(),
+            clock_skew: Duration::ZERO,
+            lost_duration: Duration::ZERO,
             extra_disk_latency: Duration::ZERO,
             extra_read_latency: Duration::ZERO,
             io_fault: None,
@@ -108,8 +122,45 @@ impl Host {
         Some(world.committed_map.find_node(self.node_id)?.incarnation)
     }
 
+    pub fn record_rollback(&mut self, world: &World) {
+        self.damage = self.damage.max(Damage::Unrepaired);
+        self.rolled_back_incarnation = self.find_incarnation(world);
+    }
+
     pub fn take_snapshot(&self, world: &mut World) -> DiskSnapshot {
         DiskSnapshot(self.disk.recover_after_power_loss(world.rng.random()))
+    }
+
+    /// A process cannot be cloned, so the snapshot takes it, and the machine continues as after its crash.
+    pub fn take_memory_snapshot(&mut self, world: &mut World) -> Option<MemorySnapshot> {
+        let process = self.take_process(world)?;
+        let copy = self.take_snapshot(world).0;
+        let snapshot = MemorySnapshot {
+            process,
+            disk: std::mem::replace(&mut self.disk, copy),
+            runtime_record: self.runtime_record,
+            taken_at: world.get_now(),
+            lost_duration: self.lost_duration,
+        };
+        self.start_process(world);
+        Some(snapshot)
+    }
+
+    pub fn restore_memory_snapshot(&mut self, world: &mut World, snapshot: MemorySnapshot) {
+        self.take_process(world);
+        (self.disk, self.runtime_record) = (snapshot.disk, snapshot.runtime_record);
+        (self.process, self.has_power) = (Some(snapshot.process), true);
+        self.lost_duration = snapshot.lost_duration;
+        self.stop_clock(world.get_now() - snapshot.taken_at);
+        self.request_wake(world);
+    }
+
+    /// Takes the last `duration` out of the machine's monotonic clock.
+    pub fn stop_clock(&mut self, duration: Duration) {
+        self.lost_duration += duration;
+        if let Some(process) = &mut self.process {
+            process.started_at += duration;
+        }
     }
 
     /// Opens a copy of the disk as a power loss at this moment might leave it.
@@ -191,12 +242,21 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else {
             return;
         };
-        match process.run_step(world, &mut self.cpu) {
+        match process.run_step(world, &mut self.cpu, self.clock_skew) {
             Ok(true) if must_keep_incarnation => {
                 world.report_violation(Violation::NeedlessIncarnation(self.node_id));
             }
             Ok(_) => {}
             Err(error) => return self.handle_error(world, &error),
+        }
+        if process.node.has_lost_time() {
+            world.print_line(format_args!("{:?} has lost time", self.node_id));
+            if self.lost_duration.is_zero() && !world.has_clock_jump {
+                world.report_violation(Violation::NeedlessRestart(self.node_id));
+            }
+            self.kill_process(world);
+            self.runtime_record = None;
+            return self.start_process(world);
         }
         for queue in TaskQueue::ALL {
             let disk_event = &mut self.disk_events[queue as usize];

@@ -50,7 +50,7 @@ pub use damage::DamageSite;
 pub(crate) use decoder::Observation;
 pub(crate) use gateway::ClientEvent;
 pub use gateway::Route;
-pub use host::DiskSnapshot;
+pub use host::{DiskSnapshot, MemorySnapshot};
 pub use measurement::{
     MeasureRepairArguments, measure_catch_up, measure_tombstones, run_measure_repair_command,
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_gateway::{Aperture, GatewayConfig, Limits, Timeouts};
-use sorrel_relay::message::{DiskHistory, PeerMessage, ReplicaSet};
+use sorrel_relay::message::{DiskHistory, PartnerSet, PeerMessage};
 use sorrel_relay::{ClusterConfig, ControlConfig, MemberConfig, NodeOptions, StartClause};
 use sorrel_store::{DigestKey, LogPosition, ShardLayout, StoreConfig, StoreOptions};
 use sorrel_wire::frame::{GatewayFrame, NodeId};
@@ -27,6 +27,8 @@ pub enum StartDefect {
     Clause(StartClause),
     /// A vote counts beside any other.
     VoteIgnoresPartners,
+    /// It counts beside a vote of any process of its partners.
+    VoteIgnoresProcesses,
     /// So does the seal of a majority read.
     SealIgnoresPartners,
     /// A witness without an entry counts as one with the lowest.
@@ -186,11 +188,19 @@ impl ClusterOptions {
                 }
             }
             (PeerMessage::Vote { partners, .. }, Some(StartDefect::VoteIgnoresPartners)) => {
-                *partners = ReplicaSet::ALL;
+                *partners = PartnerSet::ALL;
             }
+            // The tags would hide the omission of the delay, which covers two processes with one tag.
+            (
+                PeerMessage::Vote { partners, .. },
+                Some(
+                    StartDefect::VoteIgnoresProcesses
+                    | StartDefect::Clause(StartClause::PullAwaitsVoteExpiry),
+                ),
+            ) => partners.process_tags = Default::default(),
             (PeerMessage::SyncResponse(response), Some(StartDefect::SealIgnoresPartners)) => {
                 if let Some(state) = &mut response.mailbox {
-                    state.partners = ReplicaSet::ALL;
+                    state.partners = PartnerSet::ALL;
                 }
             }
             _ => {}
@@ -213,6 +223,7 @@ impl ClusterOptions {
             node_id,
             runtime_record,
             durable_record: None,
+            durable_file_id: None,
             noted_loss_number: 0,
             disks_are_never_restored: self.start_defect == Some(StartDefect::UnprovenDiskVotes),
             omitted_clause: match self.start_defect {

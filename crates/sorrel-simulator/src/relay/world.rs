@@ -40,6 +40,8 @@ pub(super) struct World {
     pub gateway_metrics: Arc<Metrics>,
     pub trace: Trace,
     pub statistics: Statistics,
+    /// A wall clock has jumped, which any node may take for a loss of its own time.
+    pub has_clock_jump: bool,
     /// The first broken promise.
     pub violation: Option<Violation>,
 }
@@ -132,6 +134,7 @@ impl World {
             gateway_metrics: Arc::default(),
             trace: Trace::new(options.is_tracing),
             statistics: Statistics::default(),
+            has_clock_jump: false,
             violation: None,
         }
     }

@@ -67,7 +67,12 @@ fn coordinator_with_an_old_map_loses_a_cell_without_the_fence() {
     let result = write_in_old_epoch(|from, to, message| {
         match message {
             PeerMessage::Write { epoch, .. } => *epoch = Epoch(2),
-            PeerMessage::Vote { epoch, .. } => *epoch = Epoch(1),
+            // The tags are in the order of the other epoch's replicas.
+            PeerMessage::Vote {
+                epoch, partners, ..
+            } => {
+                (*epoch, partners.process_tags) = (Epoch(1), Default::default());
+            }
             _ => {}
         }
         hide_map(from, to, message)

@@ -2,6 +2,8 @@
 //!
 //! Heartbeats carry no log positions here, which would expose most of these rollbacks.
 
+use std::time::Duration;
+
 use sorrel_relay::StartClause;
 use sorrel_relay::map::MapChange;
 use sorrel_relay::message::PeerMessage;
@@ -295,41 +297,135 @@ fn half_of_the_witnesses_count_only_with_the_tie_breaker() {
     );
 }
 
-/// The coordinator has the vote of `B`, and its request reaches `A` only after `B` has started again.
+/// The coordinator has the vote of `B`, and its request reaches `A` only after `B` has started again and run
+/// for `delay`. With `is_suspended`, the coordinator's clock stands still meanwhile.
+fn delay_request_past_restore(
+    scenario: &mut Scenario,
+    delay: Duration,
+    is_suspended: bool,
+) -> TestResult {
+    scenario.try_append(D)?;
+    let (cluster, mailbox) = (&mut scenario.cluster, scenario.mailbox);
+    cluster.run_for(SECOND)?;
+    let snapshot = cluster.take_snapshot(B);
+    cluster.set_message_filter(Some(|from, to, message| {
+        !matches!(message, PeerMessage::SyncRequest(_))
+            && withhold_data::<{ C.0 }>(from, to, message)
+    }));
+    cluster.block_direction(Address::Node(D), Address::Node(A));
+    let cells = cluster.create_cells(mailbox, 1);
+    cluster.start_append(D, mailbox, &cells);
+    cluster.run_for(SECOND / 10)?;
+    // The gateway repeats the write.
+    cluster.set_message_filter(Some(|_, to, message| {
+        to == A || !matches!(message, PeerMessage::Write { .. })
+    }));
+    if is_suspended {
+        cluster.pause_node(D);
+    }
+    scenario.restore_b(&snapshot);
+    let cluster = &mut scenario.cluster;
+    cluster.run_for(delay)?;
+    cluster.set_message_filter(Some(|from, to, message| match message {
+        PeerMessage::Write { .. } => to == A,
+        _ => hide_data::<{ A.0 }>(from, to, message),
+    }));
+    if is_suspended {
+        cluster.resume_suspended_node(D, delay);
+    }
+    cluster.heal_network();
+    Ok(())
+}
+
 #[test]
 fn start_pull_waits_until_earlier_votes_have_expired() {
     assert_defect_is_found(
         StartDefect::Clause(StartClause::PullAwaitsVoteExpiry),
         1,
-        |scenario| {
-            scenario.try_append(D)?;
-            let (cluster, mailbox) = (&mut scenario.cluster, scenario.mailbox);
-            cluster.run_for(SECOND)?;
-            let snapshot = cluster.take_snapshot(B);
-            cluster.set_message_filter(Some(|from, to, message| {
-                !matches!(message, PeerMessage::SyncRequest(_))
-                    && withhold_data::<{ C.0 }>(from, to, message)
-            }));
-            cluster.block_direction(Address::Node(D), Address::Node(A));
-            let cells = cluster.create_cells(mailbox, 1);
-            cluster.start_append(D, mailbox, &cells);
-            cluster.run_for(SECOND / 10)?;
-            // The gateway repeats the write.
-            cluster.set_message_filter(Some(|_, to, message| {
-                to == A || !matches!(message, PeerMessage::Write { .. })
-            }));
-            scenario.restore_b(&snapshot);
-            scenario.cluster.run_for(SECOND)?;
-            scenario
-                .cluster
-                .set_message_filter(Some(|from, to, message| match message {
-                    PeerMessage::Write { .. } => to == A,
-                    _ => hide_data::<{ A.0 }>(from, to, message),
-                }));
-            scenario.cluster.heal_network();
-            Ok(())
-        },
+        |scenario| delay_request_past_restore(scenario, SECOND, false),
     );
+}
+
+#[test]
+fn suspended_coordinator_counts_no_vote_from_before_a_restore() {
+    assert_defect_is_found(StartDefect::VoteIgnoresProcesses, 1, |scenario| {
+        delay_request_past_restore(scenario, 3 * SECOND, true)
+    });
+}
+
+/// `A` and `B` confirm a cell, and `B` returns to a snapshot with memory that is `age` old.
+fn roll_back_with_memory(scenario: &mut Scenario, age: Duration) -> TestResult {
+    let cluster = &mut scenario.cluster;
+    cluster.kill_node(C);
+    cluster.run_for(6 * SECOND)?;
+    let (snapshot, taken_at) = (cluster.take_memory_snapshot(B).unwrap(), cluster.get_now());
+    cluster.run_for(SECOND)?;
+    cluster.store_cells(A, scenario.mailbox, 1)?;
+    cluster.run_for(taken_at + age - cluster.get_now())?;
+    cluster.kill_node(A);
+    cluster.start_node(C);
+    cluster.restore_memory_snapshot(B, snapshot);
+    Ok(())
+}
+
+#[test]
+fn node_that_returns_to_a_snapshot_with_memory_pulls_from_its_partners() {
+    let defect = StartDefect::Clause(StartClause::NewLinkNeedsClockCheck);
+    assert_defect_is_found(defect, 1, |scenario| {
+        roll_back_with_memory(scenario, 3 * SECOND)
+    });
+}
+
+#[test]
+fn runtime_file_from_a_snapshot_with_memory_proves_no_start() {
+    let defect = StartDefect::Clause(StartClause::NewLinkNeedsClockCheck);
+    assert_defect_is_found(defect, 1, |scenario| {
+        roll_back_with_memory(scenario, 3 * SECOND)?;
+        scenario.cluster.kill_node(B);
+        scenario.cluster.start_node(B);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 33.3")]
+fn return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write() {
+    let mut scenario = Scenario::start(1, None).unwrap();
+    roll_back_with_memory(&mut scenario, 3 * SECOND / 2).unwrap();
+    scenario.read_everywhere().expect("known issue 33.3");
+}
+
+/// Of three nodes, an unproven start would wait for the dead one.
+#[test]
+fn paused_or_isolated_node_votes_again_beside_a_dead_one() -> TestResult {
+    for interrupt_node in [Cluster::pause_node, Cluster::isolate_node] {
+        let mut cluster = Cluster::start(ClusterOptions::default())?;
+        cluster.kill_node(A);
+        interrupt_node(&mut cluster, B);
+        cluster.run_for(60 * SECOND)?;
+        cluster.kill_node(C);
+        cluster.start_node(C);
+        cluster.heal_network();
+        cluster.start_node(B);
+        cluster.run_for(5 * SECOND)?;
+        cluster.store_cells(B, MailboxIndex(0), 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn peer_that_restarts_with_a_wrong_clock_restarts_no_other_node() -> TestResult {
+    let mut cluster = Cluster::start(ClusterOptions::default())?;
+    cluster.store_cells(A, MailboxIndex(0), 1)?;
+    cluster.kill_node(C);
+    cluster.set_clock_skew(C, 3600 * SECOND);
+    cluster.start_node(C);
+    cluster.run_for(10 * SECOND)?;
+    cluster.kill_node(B);
+    cluster.store_cells(A, MailboxIndex(0), 1)?;
+
+    assert_eq!(cluster.get_status(A).counters.confirmed_updates, 2);
+    Ok(())
 }
 
 /// The snapshot names only `C`, which hands the shard to `D` while `B` is down.

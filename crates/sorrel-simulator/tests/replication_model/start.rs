@@ -54,10 +54,11 @@ enum Rule {
     StopKeepsStartPulls,
     /// A node confirms no append before its start pulls.
     VoteNeedsStartPulls,
-    PullAwaitsVoteExpiry,
+    /// A vote names the last process of `B` that its voter has heard. No vote expires, so clocks may stand still.
+    VoteNamesProcesses,
     WitnessNeedsEntry,
     JoinNeedsGeneration,
-    /// An assumption: no snapshot includes the memory of the process.
+    /// A process that returns from a snapshot with memory notices that by its peers' clocks, and ends.
     RestoreEndsProcess,
 }
 
@@ -122,6 +123,10 @@ struct State {
     stored: Nodes,
     /// The votes that the coordinator has, each with whether it is of the next epoch, and its partners.
     votes: [Option<(bool, Nodes)>; MAX_NODE_COUNT],
+    /// The coordinator's vote of `B` is from an earlier process.
+    is_vote_outdated: bool,
+    /// The nodes that have heard a later process than that one.
+    informed: Nodes,
     is_confirmed: bool,
 }
 
@@ -350,9 +355,14 @@ impl StartModel {
         let is_restricted = node == B && self.applies(Rule::VoteNeedsPartners);
         let partners = if is_restricted {
             state.disk.partners | B
+        } else if state.informed & node != 0 {
+            !B
         } else {
             Nodes::MAX
         };
+        if node == B {
+            (state.is_vote_outdated, state.informed) = (false, 0);
+        }
         state.votes[get_index(node)] = Some((state.is_in_next_epoch(node), partners));
         state.store_write(node);
     }
@@ -369,6 +379,7 @@ impl StartModel {
             (epoch == expected_epoch && nodes & !partners == 0).then_some(())?;
         }
         (state.is_confirmed, state.votes) = (true, Default::default());
+        (state.is_vote_outdated, state.informed) = (false, 0);
         Some(())
     }
 
@@ -383,6 +394,7 @@ impl StartModel {
             (state.process, state.disk) = (Process::Unproven, state.disk.require_start_pull());
         }
         state.pulled = 0;
+        state.is_vote_outdated = state.votes[get_index(B)].is_some();
         if self.replicas[0] & B == 0 {
             state.join_sources = 0;
         }
@@ -399,8 +411,8 @@ impl StartModel {
     fn pull_shard(&self, state: &mut State, node: Nodes) -> Option<()> {
         let is_holder = self.list_holders(state.get_phase(node)) & node != 0;
         (is_holder && state.is_in_next_epoch(node) == state.is_in_next_epoch(B)).then_some(())?;
-        if self.applies(Rule::PullAwaitsVoteExpiry) {
-            state.votes[get_index(B)] = None;
+        if state.is_vote_outdated && self.applies(Rule::VoteNamesProcesses) {
+            state.informed |= node;
         }
         state.disk.has_write |= state.stored & node != 0;
         state.pulled |= node;

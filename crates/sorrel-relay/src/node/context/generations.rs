@@ -243,6 +243,7 @@ impl Context {
     /// Ends the reading, because of `evidence` or for lack of any.
     pub fn begin_start(&mut self, evidence: Evidence) -> Result<(), StoreError> {
         self.generations.stage = Stage::Starting(evidence);
+        self.adopt_durable_file()?;
         self.identity.publish_start(&mut self.store)
     }
 
@@ -279,6 +280,9 @@ impl Context {
             return Ok(());
         }
         if self.generations.stage == Stage::Reading {
+            if self.is_unconfirmable_copy() {
+                return self.start_incarnation();
+            }
             self.evaluate_reading()?;
         }
         self.start_due_increment();
@@ -374,6 +378,19 @@ impl Context {
         self.is_registered()
             && !self.held_shards.is_empty()
             && (self.map.find_group().is_some() || !self.options.requires_control_group)
+    }
+
+    /// Returns whether this node runs from copied files, and no witness has a generation for it. So all may
+    /// have been restored together. If they are a majority of a shard, their new incarnations record a loss.
+    fn is_unconfirmable_copy(&self) -> bool {
+        let generations = &self.generations;
+        let witness_ids = &generations.record.witness_ids;
+        self.identity.is_copy()
+            && !witness_ids.is_empty()
+            && (generations.list_sets().into_iter()).all(|set| {
+                self.has_all_replies(set)
+                    && !set.iter().any(|id| generations.has_reliable_answer(*id))
+            })
     }
 
     fn evaluate_reading(&mut self) -> Result<(), StoreError> {

@@ -22,6 +22,7 @@ use crate::node::metadata::{find_version, load_value, load_versioned, save_value
 
 const RECORD_KEY: &str = "relay/identity";
 const OBSERVED_KEY: &str = "relay/observed";
+const DURABLE_FILE_KEY: &str = "relay/durable-file";
 
 /// Earlier releases refuse it, and so never vote without updating the partners.
 const RECORD_VERSION: u8 = 2;
@@ -35,6 +36,9 @@ pub struct Identity {
     record_position: LogPosition,
     /// This process has drawn the incarnation in `record`, and no map has had it yet.
     has_drawn_incarnation: bool,
+    /// The position file of the last process has been copied, as in a restore or a move of all files. So it
+    /// may have been rolled back together with the disk.
+    is_copy: bool,
     start_time: Duration,
     /// The last mutation of cells, epochs or the generation. Saving `observed` does not advance it, or
     /// two idle nodes would record each other's writes forever.
@@ -106,6 +110,7 @@ impl Identity {
             record.last_start = StartState::ProvenBy(noted.boot_id);
         }
         Ok(Self {
+            is_copy: false,
             observed: load_value(store, OBSERVED_KEY)?.unwrap_or_default(),
             record_position: save_versioned(store, RECORD_KEY, RECORD_VERSION, &record)?,
             record,
@@ -134,6 +139,10 @@ impl Identity {
     /// Makes the node draw another incarnation, instead of registering this one.
     pub fn retire_incarnation(&mut self) {
         self.has_drawn_incarnation = false;
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
     }
 
     pub fn get_incarnation(&self) -> Incarnation {
@@ -262,11 +271,40 @@ impl Context {
             self.start_incarnation()?;
         } else {
             self.partners.require_start_pulls();
+            if self.is_durable_file_copied()? && !self.options.disks_are_never_restored {
+                self.identity.is_copy = true;
+                // Copies would confirm each other's generations.
+                self.witness_entries.forget_entries(&mut self.store)?;
+            }
+        }
+        if !self.identity.is_copy {
+            self.adopt_durable_file()?;
         }
         match self.options.disks_are_never_restored {
             true => self.declare_not_restored(),
             false => Ok(()),
         }
+    }
+
+    /// An older file says nothing about the disk, since a deployment may have included it.
+    fn is_durable_file_copied(&self) -> Result<bool, StoreError> {
+        let previous_start = self.identity.record.starts.iter().nth_back(1);
+        let is_current = Option::zip(self.options.durable_record, previous_start)
+            .is_some_and(|(noted, start)| noted.boot_id == start.boot_id);
+        let stored_id: Option<u64> = load_value(&self.store, DURABLE_FILE_KEY)?;
+        let file_ids = stored_id.zip(self.options.durable_file_id);
+        Ok(is_current && file_ids.is_some_and(|(stored_id, id)| stored_id != id))
+    }
+
+    /// Makes the position file the original, so that only a later copy of it counts as one.
+    pub fn adopt_durable_file(&mut self) -> Result<(), StoreError> {
+        self.identity.is_copy = false;
+        if let Some(file_id) = self.options.durable_file_id
+            && load_value(&self.store, DURABLE_FILE_KEY)? != Some(file_id)
+        {
+            save_value(&mut self.store, DURABLE_FILE_KEY, &file_id)?;
+        }
+        Ok(())
     }
 
     /// Lets the runtime file vouch for the log, once that is durable as far as it is written now.

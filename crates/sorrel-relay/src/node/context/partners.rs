@@ -14,7 +14,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::Context;
 use crate::map::{Epoch, MapVersion, ShardEntry};
-use crate::message::{ReplicaSet, VOTE_LIFETIME};
+use crate::message::{PartnerSet, ProcessTag, VOTE_LIFETIME};
 use crate::node::interface::StartClause;
 use crate::node::metadata::{load_value, save_value};
 
@@ -32,7 +32,7 @@ pub struct Partners {
     records: BTreeMap<ShardId, ShardRecord>,
     is_saved: bool,
     /// Per shard, this node and its saved partners.
-    replica_sets: Vec<ReplicaSet>,
+    partner_sets: Vec<PartnerSet>,
     first_pull_at: Duration,
     /// The log position of the last save.
     saved_position: LogPosition,
@@ -66,7 +66,7 @@ impl Partners {
         Ok(Self {
             records: load_value(store, RECORDS_KEY)?.unwrap_or_default(),
             is_saved: true,
-            replica_sets: vec![ReplicaSet::default(); shard_count],
+            partner_sets: vec![PartnerSet::default(); shard_count],
             first_pull_at: now + START_PULL_DELAY,
             saved_position: LogPosition(0),
             partner_counts: [0; 2],
@@ -74,8 +74,8 @@ impl Partners {
     }
 
     /// Returns the replicas with whose votes a vote of this node in `shard` counts.
-    pub fn get_replica_set(&self, shard: ShardId) -> ReplicaSet {
-        self.replica_sets[usize::from(shard.0)]
+    pub fn get_partner_set(&self, shard: ShardId) -> PartnerSet {
+        self.partner_sets[usize::from(shard.0)]
     }
 
     pub fn count_durable_partners(&self, durable_position: LogPosition) -> usize {
@@ -293,17 +293,26 @@ impl Context {
         partners.partner_counts = [durable_count, BTreeSet::from_iter(node_ids).len()];
         partners.saved_position = save_value(&mut self.store, RECORDS_KEY, &partners.records)?;
         self.store.request_sync();
-        self.update_replica_sets();
+        self.update_partner_sets();
         Ok(())
     }
 
-    /// Call it after the partners or the map have changed.
-    pub fn update_replica_sets(&mut self) {
+    /// Call it after the partners, their processes or the map have changed.
+    pub fn update_partner_sets(&mut self) {
         let (own_id, partners) = (self.get_node_id(), &mut self.partners);
-        partners.replica_sets.fill(ReplicaSet::default());
+        let own_tag = ProcessTag::from_boot_id(self.identity.get_start().boot_id);
+        partners.partner_sets.fill(PartnerSet::default());
         for (shard, record) in &partners.records {
-            partners.replica_sets[usize::from(shard.0)] = (self.map.get_shard(*shard))
-                .select_replicas(|id| id == own_id || record.partner_ids.contains(&id));
+            let entry = self.map.get_shard(*shard);
+            let set = &mut partners.partner_sets[usize::from(shard.0)];
+            set.replicas =
+                entry.select_replicas(|id| id == own_id || record.partner_ids.contains(&id));
+            for (tag, &node_id) in std::iter::zip(&mut set.process_tags, &entry.replicas) {
+                *tag = match node_id == own_id {
+                    true => own_tag,
+                    false => self.peers.get_process_tag(node_id),
+                };
+            }
         }
     }
 

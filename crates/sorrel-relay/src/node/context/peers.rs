@@ -13,7 +13,7 @@ use super::lag::LinkProbes;
 use super::outage::Outage;
 use crate::NodeMap;
 use crate::map::{ClusterMap, History, MapVersion};
-use crate::message::SpaceLevel;
+use crate::message::{ProcessTag, SpaceLevel};
 
 /// A neighbor without a heartbeat for this long is not live. It is also the subscription lease.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,6 +54,8 @@ pub struct Peer {
     pub abstained_shards: Vec<ShardId>,
     /// That of this node's last heartbeat to it.
     pub sent_summary: Option<Summary>,
+    /// The process that has sent its last heartbeat.
+    pub process_tag: ProcessTag,
     pub probes: LinkProbes,
     link: Link,
     /// The last attempt to connect failed.
@@ -115,6 +117,10 @@ impl Peers {
     /// Returns the duration of the last period in which the peer was not live.
     pub fn get_absence_duration(&self, node_id: NodeId) -> Duration {
         (self.peers.get(&node_id)).map_or(Duration::ZERO, |peer| peer.absence_duration)
+    }
+
+    pub fn get_process_tag(&self, node_id: NodeId) -> ProcessTag {
+        (self.peers.get(&node_id)).map_or_else(ProcessTag::default, |peer| peer.process_tag)
     }
 
     pub fn is_abstaining(&self, node_id: NodeId, shard: ShardId) -> bool {

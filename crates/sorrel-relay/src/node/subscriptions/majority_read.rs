@@ -6,8 +6,7 @@ use sorrel_store::MailboxRange;
 use sorrel_wire::frame::NodeId;
 
 use super::SubscriptionId;
-use crate::map::MAX_REPLICA_COUNT;
-use crate::message::{ChangeQuery, ReplicaSet, SyncQuery};
+use crate::message::{ChangeQuery, PartnerSets, ReplicaSet, SyncQuery};
 use crate::node::context::Context;
 use crate::node::interface::MailboxSubscription;
 use crate::node::sync::{PullOutcome, PullResult, Pulls, Purpose};
@@ -17,7 +16,7 @@ pub struct MajorityRead {
     pub number: u64,
     running_count: usize,
     /// In the order of the replicas, the partners of each whose pull is complete.
-    partner_sets: [Option<ReplicaSet>; MAX_REPLICA_COUNT],
+    partner_sets: PartnerSets,
 }
 
 /// Whether the last majority read, and the scan since, saw the mailbox as of one point in time.
@@ -87,7 +86,7 @@ impl MajorityRead {
     }
 
     fn count_complete_pulls(&self) -> usize {
-        ReplicaSet::select_mutual_partners(self.partner_sets).count_replicas()
+        ReplicaSet::select_mutual_partners(&self.partner_sets).count_replicas()
     }
 }
 

@@ -83,7 +83,7 @@ fn write_is_hidden_without_any_one_rule() {
         (Rule::StopRecordNeedsWitnesses, THREE_NODES),
         (Rule::StopKeepsStartPulls, THREE_NODES),
         (Rule::VoteNeedsStartPulls, THREE_NODES),
-        (Rule::PullAwaitsVoteExpiry, THREE_NODES),
+        (Rule::VoteNamesProcesses, THREE_NODES),
         (Rule::RestoreEndsProcess, THREE_NODES),
         (Rule::WitnessNeedsEntry, FOUR_NODES),
         (Rule::JoinNeedsGeneration, build_move(A | B | C, A | B | D)),

@@ -1,0 +1,144 @@
+//! Detects that this machine has lost time, as it does when it returns to a snapshot with memory.
+//!
+//! No link survives such a restore, and the machine's monotonic clock continues from the snapshot. So a new
+//! link counts only if its peer's wall clock has not gained on that clock, or after a round trip on a link that
+//! counts. If neither happens, the process ends, and the next start is [unproven](super::generations).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sorrel_wire::frame::NodeId;
+
+use super::Context;
+use crate::NodeMap;
+use crate::message::PeerMessage;
+use crate::node::interface::StartClause;
+
+/// A peer's clock may gain this much between two links. A reboot can change it by a second.
+const MAX_GAIN_MS: i64 = 2_000;
+
+/// Each heartbeat lowers the peer's offset by this, so that it follows a slower clock but no delay.
+const OFFSET_DECAY_MS: i64 = 1;
+
+/// For how many ticks another link can refute a clock that has gained.
+const REFUTATION_TICK_COUNT: u32 = 30;
+
+/// An offset is a wall clock minus this machine's monotonic clock.
+#[derive(Default)]
+pub struct PeerClocks {
+    /// The machine's monotonic clock when `now` was 0.
+    origin: Duration,
+    own_offset_ms: i64,
+    /// From each peer's heartbeats with the least delay.
+    offsets_ms: NodeMap<i64>,
+    /// The highest of those, or that of the previous process. It stands for a peer that has not been heard.
+    max_offset_ms: Option<i64>,
+    unverified_links: BTreeMap<NodeId, UnverifiedLink>,
+}
+
+#[derive(Default)]
+struct UnverifiedLink {
+    opened_at: Duration,
+    /// The peer's offset, if it has gained.
+    gained_offset_ms: Option<i64>,
+    /// The ticks since then.
+    tick_count: u32,
+}
+
+impl PeerClocks {
+    pub fn set_origin(&mut self, origin: Duration, max_offset_ms: Option<i64>) {
+        (self.origin, self.max_offset_ms) = (origin, max_offset_ms);
+    }
+
+    pub fn set_wall_time(&mut self, now: Duration, wall_time: Duration) {
+        self.own_offset_ms = wall_time.as_millis() as i64 - self.read_monotonic_ms(now);
+    }
+
+    pub fn get_wall_time_ms(&self, now: Duration) -> u64 {
+        (self.read_monotonic_ms(now) + self.own_offset_ms).cast_unsigned()
+    }
+
+    pub fn find_max_offset_ms(&self) -> Option<i64> {
+        self.max_offset_ms
+    }
+
+    pub fn has_lost_time(&self) -> bool {
+        (self.unverified_links.values()).any(|link| link.tick_count >= REFUTATION_TICK_COUNT)
+    }
+
+    /// Returns false if `message` must be dropped, because its link does not count yet.
+    pub fn admit_message(&mut self, now: Duration, node_id: NodeId, message: &PeerMessage) -> bool {
+        let PeerMessage::Heartbeat(heartbeat) = message else {
+            return !self.unverified_links.contains_key(&node_id)
+                || matches!(message, PeerMessage::History(_));
+        };
+        let wall_time_ms = heartbeat.wall_time_ms.cast_signed();
+        let offset_ms = wall_time_ms.saturating_sub(self.read_monotonic_ms(now));
+        let expected_ms = self
+            .offsets_ms
+            .get(&node_id)
+            .copied()
+            .or(self.max_offset_ms);
+        if let Some(link) = self.unverified_links.get_mut(&node_id)
+            && expected_ms.is_some_and(|expected| offset_ms.saturating_sub(expected) > MAX_GAIN_MS)
+        {
+            link.gained_offset_ms = Some(offset_ms);
+            return false;
+        }
+        self.unverified_links.remove(&node_id);
+        self.record_offset(node_id, offset_ms);
+        true
+    }
+
+    /// Verifies the links that were open when the probe of this echo was sent.
+    pub fn record_echo(&mut self, sent_at: Duration) {
+        let links = (self.unverified_links).extract_if(.., |_, link| link.opened_at <= sent_at);
+        for (node_id, link) in Vec::from_iter(links) {
+            if let Some(offset_ms) = link.gained_offset_ms {
+                self.record_offset(node_id, offset_ms);
+            }
+        }
+    }
+
+    fn record_offset(&mut self, node_id: NodeId, offset_ms: i64) {
+        let previous_ms = self.offsets_ms.get(&node_id).copied().unwrap_or(i64::MIN);
+        let offset_ms = offset_ms.max(previous_ms.saturating_sub(OFFSET_DECAY_MS));
+        self.offsets_ms.insert(node_id, offset_ms);
+        self.max_offset_ms = self.offsets_ms.values().copied().max();
+    }
+
+    fn read_monotonic_ms(&self, now: Duration) -> i64 {
+        (self.origin + now).as_millis() as i64
+    }
+}
+
+impl Context {
+    /// For a new link. A machine that has heard no peer since its boot has nothing to compare, and no vote.
+    pub fn require_clock_check(&mut self, node_id: NodeId) {
+        if self.peer_clocks.max_offset_ms.is_some()
+            && !self.options.disks_are_never_restored
+            && self.options.applies(StartClause::NewLinkNeedsClockCheck)
+        {
+            let links = &mut self.peer_clocks.unverified_links;
+            links.entry(node_id).or_default().opened_at = self.now;
+        }
+    }
+
+    /// Accounts for one tick, and probes the links that count while another does not.
+    pub fn check_peer_clocks(&mut self) {
+        let links = &mut self.peer_clocks.unverified_links;
+        // A link that has closed before its first heartbeat has shown nothing.
+        links.retain(|node_id, link| {
+            link.tick_count += u32::from(link.gained_offset_ms.is_some());
+            link.tick_count > 0 || self.peers.get_peer(*node_id).is_connected()
+        });
+        if links.is_empty() {
+            return;
+        }
+        let mut node_ids = self.peers.list_neighbors();
+        node_ids.retain(|id| self.peers.get_peer(*id).is_heard());
+        for node_id in node_ids {
+            self.send_message(node_id, PeerMessage::ClockProbe(self.now));
+        }
+    }
+}
