@@ -246,3 +246,49 @@ def test_replacement_that_release_0_4_0_has_queued_is_restored(root, fourth_rele
     archive.run_export(phone)
 
     assert list_versions(archive.restore_inbox()) == [b"version 3"]
+
+
+def test_export_keeps_a_version_whose_successor_from_release_0_4_0_was_pruned(
+    root, has_trigger, fourth_release
+):
+    """Bug 51.5. The archive is the same if version 2 follows the pruned history, and is in it."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    archive = Archive(cluster)
+    first_id = send_version(laptop, b"1")
+    phone.receive_synced_inbox()
+    send_blob(phone, b"version 2", f"--replaces={first_id}")
+    sync_devices(devices, 3)
+    laptop.prune_inbox()
+    archive.run_export(laptop)
+    send_blob(phone, b"message")
+    phone.run_command("delete")
+    cluster.upgrade_program()
+    laptop.receive_synced_inbox()
+
+    if has_trigger:
+        archive.run_export(laptop)
+
+    assert_has_version(archive.restore_inbox())
+
+
+def test_pruned_history_hides_no_new_blob_that_follows_an_archived_one(root, fourth_release):
+    """The laptop of 0.4.0 replaces its own version, and then one of the phone."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = devices = create_group(cluster, "phone laptop")
+    archive = Archive(cluster)
+    laptop.send_blobs(create_notes(3))
+    sync_devices(devices, 3)
+    phone.prune_inbox()
+    old_ids = [send_version(laptop, b"a1"), send_version(phone, b"b1")]
+    sync_devices(devices, 2)
+    archive.run_export(phone)
+    for data, old_id in zip([b"a2", b"b2"], old_ids, strict=True):
+        send_version(laptop, data, old_id)
+        laptop.run_command("delete")
+    phone.receive_synced_inbox()
+    archive.run_export(phone)
+
+    cluster.upgrade_program()
+
+    assert list_versions(archive.restore_inbox()) == [b"version a2", b"version b2"]

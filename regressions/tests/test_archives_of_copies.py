@@ -122,9 +122,7 @@ def test_archive_has_both_notes_with_one_number(root, has_trigger, names):
     assert {b"after the backup", b"after the restore"} <= set(decode_blobs(inbox)), inbox
 
 
-@pytest.mark.parametrize(
-    "is_from_0_4_0", [False, pytest.param(True, marks=pytest.mark.known_issue("40.4"))]
-)
+@pytest.mark.parametrize("is_from_0_4_0", [False, True])
 def test_gap_on_another_branch_restores_no_replaced_version(
     root, has_trigger, fourth_release, is_from_0_4_0
 ):

@@ -115,7 +115,6 @@ pub(crate) fn export_segment(
         && unsent_ids.is_empty()
         && exporter.knows_every_blob
         && history.has_every_blob(database)?;
-    let pruned_seqs = Some(history.list_pruned_seqs(database)?);
     let (id, heads) = (context.rng.random(), Vec::from_iter(heads.into_values()));
     // The roster lacks the ID of a copy that has not joined.
     let identities = history.iterate_authors().filter_map(|id| {
@@ -132,7 +131,6 @@ pub(crate) fn export_segment(
         predecessors: history.iterate_predecessors().collect(),
         heads: heads.clone(),
         messages: packer.messages,
-        pruned_seqs,
     };
     let cursor = CursorContent {
         heads,

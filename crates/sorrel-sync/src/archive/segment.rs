@@ -18,7 +18,6 @@ use crate::base::encoding::{Encoding, Tagged, positional};
 use crate::base::error::ArchiveError;
 use crate::base::identity::{DeviceId, PublicIdentity};
 use crate::base::record::RecordId;
-use crate::history::AuthorSeqs;
 
 /// Largest [`Segment::data`].
 pub const MAX_SEGMENT_BYTES: usize = 32 << 20;
@@ -73,9 +72,6 @@ pub(crate) struct SegmentContent {
     /// Each is encoded like a transfer.
     #[n(6)]
     pub messages: Vec<ByteVec>,
-    /// The last record of each author that the exporter knew to be pruned or lost. `None` from release 0.4.0.
-    #[cbor(n(7), with = "positional")]
-    pub pruned_seqs: Option<AuthorSeqs>,
 }
 
 #[derive(Default, Encode, Decode)]
