@@ -1,11 +1,11 @@
 # 65.2 The simulator reports a loss after the removal of an ID whose original is dormant
 
-**Found by** `notes` seed 65000168, by the rule "loss after departure". It also fails on 58cb4bb0.
+**Found by** a model that ran `notes` seed 65000168, which failed with "loss after departure". It is a bug of the oracle.
 
-**Symptom.** A new device reports a blob as lost that a dormant directory holds, whose ID was removed without force.
+**Symptom.** A new device reports a range as lost. A dormant directory, whose ID was removed without force, holds one of those blobs.
 
-**Cause.** Read from the trace, and not confirmed. A backup had continued under that ID, undetected, and had deleted the blob. The members then pruned the deletion. `record_unforced_removal` counts the original's blobs as known to the group because it was once `synced`, although only its copy has spoken since. The rule is probably wrong here. No blob is lost that an app had not deleted.
+**Cause.** A backup had continued under that ID for five epochs, undetected, because its original had read nothing since. It had deleted the blob, and all running members had pruned the range before the new device joined. `record_unforced_removal` counted the original's blobs as known to the group, because it was once `synced`. No member can know that such a directory exists: it becomes a copy when it wakes.
 
-**Fix.** Open.
+**Fix.** Of the directories with one ID, only those count that were `synced` in the latest epoch.
 
-**Test.** None, apart from the seed.
+**Test.** `original_that_its_backup_has_superseded_does_not_depart` in the oracle's tests.

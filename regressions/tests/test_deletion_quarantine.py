@@ -2,10 +2,11 @@
 
 import time
 
+import pytest
 from harness.cluster import Cluster
 from harness.deletions import request_deletion, select_gateway, send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
-from harness.processes import require, wait_until
+from harness.processes import SORREL, require, wait_until
 
 NOTES = create_notes(3)
 
@@ -39,9 +40,13 @@ def test_sent_deletion_takes_effect_if_the_remover_lacks_it(root, has_trigger):
     )
 
 
-def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(root, has_trigger):
+@pytest.mark.parametrize("runs_0_4_0", [False, True])
+def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(
+    root, has_trigger, fourth_release, runs_0_4_0
+):
     """The laptop is dormant, so the restored phone removes its original without any heads."""
-    cluster = Cluster(root, gateway_count=2).start_all()
+    stolen_program = fourth_release if runs_0_4_0 else SORREL
+    cluster = Cluster(root, gateway_count=2, program=stolen_program).start_all()
     stolen_phone, laptop = create_group(cluster, "stolen-phone laptop")
     blob_ids = [send_blob(laptop, note) for note in NOTES]
     sync_devices([stolen_phone, laptop], 2)
@@ -49,13 +54,16 @@ def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(root, has
     restored_phone = stolen_phone.copy_directory("restored-phone")
     send_blob(stolen_phone, b"after the backup")
     sync_devices([stolen_phone])
+    cluster.upgrade_program()
     if not has_trigger:
         sync_devices([restored_phone, laptop, restored_phone])
     select_gateway(restored_phone, 0)
     select_gateway(stolen_phone, 1)
     # This only makes node-2 serve the subscriptions of the stolen phone.
     cluster.network.partition_hosts(["gateway-1"], ["node-0", "node-1"])
+    cluster.program = stolen_program
     session = Session(stolen_phone)
+    cluster.program = SORREL
     session.require_event("sent", key=session.send_blob(b"first upload"))
     time.sleep(1)
     cluster.network.partition_hosts(["node-2"], ["node-0", "node-1", "gateway-0"])

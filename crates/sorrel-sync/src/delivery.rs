@@ -1,5 +1,6 @@
 //! Gets each record to each member: from the outbox, through repair, or as a redeposit.
 
+pub(crate) mod deletion_markers;
 pub(crate) mod deletion_queue;
 pub(crate) mod evictions;
 pub(crate) mod outbox;

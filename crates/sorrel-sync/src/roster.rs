@@ -421,6 +421,10 @@ impl Epoch {
         Slot::for_ticket(&self.secret, owner_id, index)
     }
 
+    pub fn get_snapshot_slot(&self, removed_id: DeviceId) -> Slot {
+        Slot::for_marker_snapshot(&self.secret, removed_id)
+    }
+
     pub fn prove_ownership(&self, identity: &Identity) -> ReadProof {
         let (blinding, write_secret) = self.derive_mailbox_secrets(identity.device_id);
         identity.prove_ownership(&blinding, write_secret)

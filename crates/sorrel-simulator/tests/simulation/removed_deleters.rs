@@ -150,11 +150,41 @@ fn repair_answer_erases_nothing_after_a_removal_without_the_heads() {
     }
 }
 
-/// Known issue 49.1.
 #[test]
-#[should_panic(expected = "removed deleter")]
 fn modified_program_erases_nothing_after_a_removal_without_the_heads() {
     delete_after_removal_by_backup(true);
+}
+
+/// There are more deletions than the relay keeps markers, and the last one is marked and never uploaded.
+#[test]
+fn dormant_member_applies_each_sent_deletion_after_a_removal_without_the_heads() {
+    let mut simulation = Simulation::from_seed(8);
+    let [laptop, phone] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 71);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    for blob in &blobs[1..] {
+        simulation.delete_blobs(phone, &[*blob]);
+        send_until_sent(&mut simulation, phone, 1);
+    }
+    simulation.drop_updates(phone, laptop);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    simulation.run_for(MINUTE);
+    simulation.destroy(phone);
+    simulation.cancel_update_faults();
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+    simulation.force_removal(copy, phone);
+    simulation.set_presence(copy, Presence::Asleep);
+
+    simulation.set_presence(laptop, Presence::Online);
+    wait_until_synced(&mut simulation, laptop);
+
+    let entries = simulation.read_stored_inbox(laptop).into_iter();
+    let deletions = entries.filter(|entry| matches!(entry.content, InboxContent::Deletion { .. }));
+    assert_eq!(deletions.count(), blobs.len() - 1);
+    wake_and_converge(&mut simulation);
 }
 
 #[test]

@@ -37,6 +37,9 @@ pub(crate) struct StoredDeletionQueue {
     /// The own deletions that are not `sent`, in order. The copies of their blobs are released then.
     #[cbor(n(4), with = "positional")]
     unsent_ids: VecDeque<RecordId>,
+    #[cbor(n(5), with = "positional")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_sent_id: Option<RecordId>,
 }
 
 /// A value of [`Table::DeletionQueue`].
@@ -175,7 +178,16 @@ impl DeletionQueue {
     /// Returns each own deletion once, when it satisfies `is_sent`.
     pub fn pop_sent(&mut self, is_sent: impl Fn(BlobId) -> bool) -> Option<RecordId> {
         let id = *self.stored.unsent_ids.front()?;
-        is_sent(id.into()).then(|| self.stored.unsent_ids.pop_front())?
+        is_sent(id.into()).then(|| {
+            self.stored.last_sent_id = self.stored.unsent_ids.pop_front();
+            id
+        })
+    }
+
+    /// Lists the last own deletion that is `sent`, and the later ones.
+    pub fn list_marked_ids(&self) -> Vec<RecordId> {
+        let sent_ids = self.stored.last_sent_id.iter();
+        sent_ids.chain(&self.stored.unsent_ids).copied().collect()
     }
 }
 

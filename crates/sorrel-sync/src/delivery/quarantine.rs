@@ -45,6 +45,10 @@ pub(crate) struct StoredQuarantine {
     #[n(4)]
     #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
     has_deferred_entry: Option<bool>,
+    /// The devices whose removal the app has requested, and for which this device has claimed no marker snapshot.
+    #[n(5)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    removal_targets: Option<Vec<DeviceId>>,
 }
 
 #[derive(Clone, Copy, Default, Encode, Decode)]
@@ -105,6 +109,20 @@ impl Quarantine {
             epochs.retain(|&first, &mut last| first < first_epoch || last > epoch);
             epochs.insert(first_epoch, epoch);
         }
+    }
+
+    pub fn list_removal_targets(&self) -> Vec<DeviceId> {
+        self.stored.removal_targets.clone().unwrap_or_default()
+    }
+
+    pub fn insert_removal_target(&mut self, id: DeviceId) {
+        if !self.list_removal_targets().contains(&id) {
+            self.stored.removal_targets.get_or_insert_default().push(id);
+        }
+    }
+
+    pub fn remove_removal_target(&mut self, id: DeviceId) {
+        (self.stored.removal_targets.get_or_insert_default()).retain(|&other| other != id);
     }
 
     /// Returns whether a deletion has arrived, or `missing_count` has changed, since the last call.

@@ -60,6 +60,7 @@ fn restores_a_version_1_segment() {
 
 /// Release 0.4.0 has written these segments, after a prune. Two devices have replaced each other's versions of a
 /// note, and have deleted a message. The second segment has the last version, and the third its replacement.
+/// The pruned history of each device may hide the successor of the other's version, so those stay.
 #[test]
 fn restores_the_replacements_of_release_0_4_0_only_with_their_new_blobs() {
     let fixtures = Fixtures::for_superseded_version("archive", 1);
@@ -68,9 +69,10 @@ fn restores_the_replacements_of_release_0_4_0_only_with_their_new_blobs() {
         .unwrap()
         .parse()
         .unwrap();
+    let all_blobs = ["kept message", "version 1", "version 3", "version 4"];
     let cases = [
-        (&[1, 2, 3][..], &["kept message", "version 4"][..]),
-        (&[3, 2, 1], &["kept message", "version 4"]),
+        (&[1, 2, 3][..], &all_blobs[..]),
+        (&[3, 2, 1], &all_blobs),
         (&[1], &["deleted message", "kept message", "version 1"]),
         (&[1, 3], &["kept message", "version 1"]),
     ];

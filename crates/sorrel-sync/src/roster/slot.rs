@@ -138,6 +138,11 @@ impl Slot {
         Self(epoch_secret.derive("ticket slot", &input))
     }
 
+    /// Returns the slot for the deletion markers of `removed_id`, whose removal has begun the epoch of `epoch_secret`.
+    pub fn for_marker_snapshot(epoch_secret: &Secret, removed_id: DeviceId) -> Self {
+        Self(epoch_secret.derive("marker snapshot slot", &removed_id.0))
+    }
+
     /// Returns the slot that names the one group which may add the owner of `public_identity`.
     pub fn for_reservation(public_identity: &PublicIdentity) -> Self {
         Self(

@@ -109,6 +109,10 @@ impl Oracle {
         cell_ids: &[CellId],
         is_replicated: bool,
     ) -> Result<(), Violation> {
+        // The mailbox of deletion markers has neither cells nor an owner.
+        if cell_ids.is_empty() {
+            return Ok(());
+        }
         if is_replicated {
             self.cells.copies.record_append(cell_ids);
             self.cells.record_replication(mailbox_id, cell_ids);

@@ -149,7 +149,7 @@ impl Oracle {
     }
 
     /// Returns whether `blob` is a deletion or is listed by one, whose check may wait for a recovery or a drain.
-    fn may_be_quarantined(&self, blob: BlobId) -> bool {
+    pub(super) fn may_be_quarantined(&self, blob: BlobId) -> bool {
         let record = &self.blobs[blob.0];
         let mut deletions =
             (record.deletions.iter().copied()).chain(record.listed_blobs.is_some().then_some(blob));

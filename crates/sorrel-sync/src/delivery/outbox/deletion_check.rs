@@ -1,13 +1,15 @@
-//! A deletion is uploaded only once the relay has confirmed a token that follows its signature, also in a transfer.
+//! A deletion is uploaded only once the relay has confirmed its [marker](crate::delivery::deletion_markers), and a
+//! token that follows its signature, also in a transfer.
 //!
-//! A node that is cut off would store it after the removal of this device. A recipient cannot tell that from a `sent`
-//! one if the remover has no heads.
+//! A node that is cut off would store it after the removal of this device. Without a marker snapshot, which a remover
+//! of release 0.4.0 omits, a recipient may be unable to tell that from a `sent` one.
 
 use std::collections::BTreeMap;
 
 use super::{Outbox, OwnStream};
 use crate::base::identity::DeviceId;
 use crate::base::record::{BlobId, RecordId};
+use crate::delivery::deletion_markers::MarkerWrite;
 use crate::history::History;
 use crate::mailbox::reader::{Reader, Ticket};
 
@@ -17,10 +19,18 @@ pub(super) struct DeletionCheck {
     checked_seqs: BTreeMap<DeviceId, u64>,
     /// The outstanding token, and the heads at its request.
     ticket: Option<(Ticket, BTreeMap<DeviceId, u64>)>,
+    /// It belongs to `ticket`.
+    marker_write: MarkerWrite,
     is_needed: bool,
 }
 
 impl Outbox {
+    /// Returns the write of the markers for which deletions wait.
+    pub fn get_marker_write(&mut self) -> Option<&mut MarkerWrite> {
+        let check = &mut self.deletion_check;
+        check.is_running().then_some(&mut check.marker_write)
+    }
+
     /// Keeps those of the own deletions `ids` that no transfer may have yet, and starts their check.
     pub fn retain_unchecked_deletions(
         &mut self,
@@ -43,8 +53,10 @@ impl DeletionCheck {
         self.ticket.is_some()
     }
 
+    /// The checked deletions need markers again if this device has a new ID.
     pub fn cancel_ticket(&mut self) {
         self.ticket = None;
+        self.checked_seqs.clear();
     }
 
     /// Returns whether the deletion `id` may be uploaded. Otherwise [`Self::request_token`] starts its check.
@@ -57,7 +69,10 @@ impl DeletionCheck {
     }
 
     pub fn poll_ticket(&mut self, reader: &Reader) {
-        if let Some((_, seqs)) = (self.ticket).take_if(|(ticket, _)| reader.is_confirmed(*ticket)) {
+        if let MarkerWrite::Confirmed = self.marker_write
+            && let Some((_, seqs)) =
+                (self.ticket).take_if(|(ticket, _)| reader.is_confirmed(*ticket))
+        {
             self.checked_seqs = seqs;
         }
     }
@@ -69,6 +84,7 @@ impl DeletionCheck {
                 .iter()
                 .map(|stream| (stream.sender, stream.get_head_seq(history)));
             self.ticket = Some((reader.request_token(), heads.collect()));
+            self.marker_write = MarkerWrite::Unstarted;
         }
     }
 }

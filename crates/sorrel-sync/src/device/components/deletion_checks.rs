@@ -6,10 +6,12 @@
 //! | Its sender is | It takes effect |
 //! |---|---|
 //! | a member | Once the relay has confirmed a later token, or the log is read past the epoch of its mailbox. |
-//! | no member | After the drain, if its author is a member, if another device has forwarded it, if the removal was not committed at its arrival, or if it precedes a head that a witness has acknowledged. Otherwise it is discarded. |
+//! | no member | After the drain, if its author is a member, if another device has forwarded it, or if it precedes a head that a witness has acknowledged. |
 //!
-//! A member that has joined after the epoch of a deletion's mailbox got no copy of it. If only such members have
-//! announced the removal, a head counts that one of them has merely heard of.
+//! A member that has joined after the epoch of a deletion's mailbox got no copy of it. Unless another one has announced
+//! the removal, the deletion is *undecided*, and also takes effect if it is, or precedes, one in the
+//! [marker snapshot](crate::delivery::deletion_markers). Without a snapshot, it does so if no member has announced the
+//! removal, or if it precedes a head that one has merely heard of. All others are discarded.
 //!
 //! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
 //! acknowledges one is a *witness* of it.
@@ -21,6 +23,7 @@ use super::Components;
 use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId, RecordKind};
 use crate::base::storage::StorageResult;
+use crate::delivery::deletion_markers::derive_deletion_marker;
 use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
 use crate::history::{ArrivedRecord, Claim, DeletionList};
 use crate::roster::group::Group;
@@ -34,8 +37,21 @@ const MAX_BATCH_COUNT: usize = 16;
 struct FormerEntry {
     parent: Position,
     senders: Vec<DeviceId>,
-    /// No recipient of its first copy has announced the removal.
+    /// It is undecided, and its sender has no snapshot.
     accepts_heard_head: bool,
+    /// It is undecided, and its sender has a snapshot.
+    accepts_marked_head: bool,
+    /// The snapshot of its sender or its author has its marker.
+    is_marked: bool,
+}
+
+/// What shows that a record was signed before the removal of its author.
+#[derive(Clone, Copy)]
+enum HeadKind {
+    Acknowledged,
+    Heard,
+    /// It is a deletion in a snapshot, or one that has taken effect.
+    Marked,
 }
 
 impl Components {
@@ -69,6 +85,10 @@ impl Components {
     /// Stores or discards the quarantined deletions whose check has ended.
     pub(super) fn resolve_quarantine(&mut self, context: &mut Context) -> StorageResult {
         let has_read_cells = self.has_read_cells(context);
+        let is_former_check_due = has_read_cells && self.completeness.has_heads();
+        if !is_former_check_due || !self.is_epoch_proven() {
+            self.snapshot_reads.clear();
+        }
         if !self.is_epoch_proven() {
             if self.completeness.has_noticed_loss() {
                 self.quarantine.handle_relay_loss();
@@ -94,8 +114,7 @@ impl Components {
                 self.admit_deletions(sender, |_, deletion| deletion.index < end_index, context)?;
             }
         }
-        if has_read_cells && self.completeness.has_heads() {
-            self.resolve_former_senders(former_senders, context)?;
+        if is_former_check_due && self.resolve_former_senders(former_senders, context)? {
             (self.quarantine).record_announcement(0, self.roster.get_epoch().unwrap_or(0));
         }
         if self.quarantine.take_shrinkage() {
@@ -224,16 +243,34 @@ impl Components {
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
     }
 
-    /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained.
+    /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained. Returns false while it
+    /// waits for snapshots.
     fn resolve_former_senders(
         &mut self,
         senders: BTreeMap<DeviceId, SenderState>,
         context: &mut Context,
-    ) -> StorageResult {
+    ) -> StorageResult<bool> {
+        let mut device_ids = BTreeSet::new();
+        for (&sender, state) in &senders {
+            let mut scan = Quarantine::scan_deletions(sender);
+            while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
+                let author = deletion.record.id.author;
+                if !self.is_witness(sender, author) && self.is_undecided((sender, state), &deletion)
+                {
+                    // A copy also uploads the deletions of its earlier IDs.
+                    device_ids.insert(sender);
+                    device_ids.extend(self.roster.get_listing(author).map(|_| author));
+                }
+            }
+        }
+        let Some(snapshots) = self.read_marker_snapshots(device_ids, context)? else {
+            return Ok(false);
+        };
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
-            let precedes_commit =
-                !state.follows_relay_loss && !self.is_removal_announced(sender, u64::MAX);
+            let precedes_commit = !state.follows_relay_loss
+                && !self.is_removal_announced(sender, u64::MAX)
+                && !snapshots.contains_key(&sender);
             let is_valid = |components: &Self, deletion: &QuarantinedDeletion| {
                 precedes_commit || components.is_witness(sender, deletion.record.id.author)
             };
@@ -242,26 +279,41 @@ impl Components {
         let mut entries = BTreeMap::<_, FormerEntry>::new();
         for (&sender, state) in &senders {
             let mut scan = Quarantine::scan_deletions(sender);
-            while let Some((_, QuarantinedDeletion { record, epoch, .. })) =
-                scan.read_next(&mut context.database)?
-            {
-                let entry = entries.entry(record.id).or_default();
-                entry.parent = record.header.parent;
+            while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
+                let entry = entries.entry(deletion.record.id).or_default();
+                entry.parent = deletion.record.header.parent;
                 entry.senders.push(sender);
-                entry.accepts_heard_head |=
-                    !state.follows_relay_loss && !self.is_removal_announced(sender, epoch);
+                let marker = derive_deletion_marker(deletion.record.id);
+                entry.is_marked |= [sender, deletion.record.id.author]
+                    .iter()
+                    .filter_map(|id| snapshots.get(id))
+                    .any(|markers| markers.contains(&marker));
+                if self.is_undecided((sender, state), &deletion) {
+                    entry.accepts_heard_head |= !snapshots.contains_key(&sender);
+                    entry.accepts_marked_head |= snapshots.contains_key(&sender);
+                }
             }
         }
         // The list of one deletion may complete the path to another.
-        while self.admit_named_deletions(&mut entries, true, context)?
-            || self.admit_named_deletions(&mut entries, false, context)?
+        while self.admit_named_deletions(&mut entries, HeadKind::Acknowledged, context)?
+            || self.admit_named_deletions(&mut entries, HeadKind::Heard, context)?
+            || self.admit_named_deletions(&mut entries, HeadKind::Marked, context)?
         {}
         for (id, entry) in entries {
             for sender in entry.senders {
                 (self.quarantine).take_deletion(sender, id, &mut context.database)?;
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Returns whether no recipient of the first copy of `deletion` has announced the removal of its `sender`.
+    fn is_undecided(
+        &self,
+        (sender, state): (DeviceId, &SenderState),
+        deletion: &QuarantinedDeletion,
+    ) -> bool {
+        !state.follows_relay_loss && !self.is_removal_announced(sender, deletion.epoch)
     }
 
     /// Returns whether a member that has joined in `max_first_epoch` or earlier has named its records since the
@@ -281,16 +333,30 @@ impl Components {
                 && roster.get_holder_id(device_id) != roster.get_holder_id(author)
     }
 
-    /// Stores those of `entries` that precede a head which a witness has acknowledged, and removes them. Without
-    /// `needs_acknowledgment`, it does that for heard heads and the entries that accept them. Returns whether there was one.
-    fn admit_named_deletions(
-        &mut self,
-        entries: &mut BTreeMap<RecordId, FormerEntry>,
-        needs_acknowledgment: bool,
+    /// Lists the heads of `kind` for `entries`, each after the number through which it proves nothing.
+    fn list_heads(
+        &self,
+        entries: &BTreeMap<RecordId, FormerEntry>,
+        kind: HeadKind,
         context: &mut Context,
-    ) -> StorageResult<bool> {
-        let authors = BTreeSet::from_iter(entries.keys().map(|id| id.author));
+    ) -> StorageResult<BTreeSet<(u64, RecordId)>> {
         let mut heads = BTreeSet::new();
+        if let HeadKind::Marked = kind {
+            if entries.values().any(|entry| entry.accepts_marked_head) {
+                let mut ids = self
+                    .history
+                    .list_unapplied_deletions(&mut context.database)?;
+                ids.extend(
+                    entries
+                        .iter()
+                        .filter_map(|(&id, entry)| entry.is_marked.then_some(id)),
+                );
+                heads.extend(ids.into_iter().map(|id| (0, id)));
+            }
+            return Ok(heads);
+        }
+        let needs_acknowledgment = matches!(kind, HeadKind::Acknowledged);
+        let authors = BTreeSet::from_iter(entries.keys().map(|id| id.author));
         for stream in authors.iter().filter_map(|&id| self.history.get_stream(id)) {
             let is_counted = |claim: &&Claim| match needs_acknowledgment {
                 true => claim.is_acknowledged,
@@ -306,13 +372,30 @@ impl Components {
                 }
             }
         }
+        Ok(heads)
+    }
+
+    /// Stores those of `entries` that precede a head of `kind` and accept it, and removes them. Returns whether
+    /// there was one.
+    fn admit_named_deletions(
+        &mut self,
+        entries: &mut BTreeMap<RecordId, FormerEntry>,
+        kind: HeadKind,
+        context: &mut Context,
+    ) -> StorageResult<bool> {
+        let heads = self.list_heads(entries, kind, context)?;
         let (entry_count, mut visited_ids) = (entries.len(), BTreeSet::new());
         for (lost_seq, mut id) in heads {
             while id.position.seq > lost_seq && visited_ids.insert(id) {
                 let parent = match entries.entry(id) {
                     Entry::Occupied(entry) => {
                         let parent = entry.get().parent;
-                        if needs_acknowledgment || entry.get().accepts_heard_head {
+                        let is_accepted = match kind {
+                            HeadKind::Acknowledged => true,
+                            HeadKind::Heard => entry.get().accepts_heard_head,
+                            HeadKind::Marked => entry.get().accepts_marked_head,
+                        };
+                        if is_accepted {
                             for sender in entry.remove().senders {
                                 self.store_deletions(sender, &[id], context)?;
                             }

@@ -74,3 +74,47 @@ fn rejects_a_deletion_that_was_signed_after_the_removal_of_its_signer() {
     oracle.check_deleter(recipient, deletion).unwrap();
     assert_violation!(oracle.check_deleter(author, deletion), RemovedDeleter);
 }
+
+#[test]
+fn permits_only_the_prune_of_a_deletion_that_a_member_has_deferred() {
+    let mut simulation = Simulation::from_seed(5);
+    let [author, recipient, dormant_device] = simulation.create_group();
+    let draft = simulation.send_blob(author, b"draft");
+    simulation.run_until_converged();
+    simulation.set_presences(&[recipient, dormant_device], Presence::Asleep);
+    simulation.delete_blobs(author, &[draft]);
+    let later = simulation.send_blob(author, b"later");
+    simulation.run_for(MINUTE);
+    simulation.wipe_relay();
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_for(10 * MINUTE);
+
+    let deletion = simulation.oracle.blobs[draft.0].deletions[0];
+    let cases = [
+        (author, recipient, deletion),
+        (author, recipient, later),
+        (author, dormant_device, deletion),
+        (dormant_device, recipient, deletion),
+    ];
+    let results = cases.map(|(device, member, blob)| {
+        let member_id = simulation.get_device_id(member);
+        (simulation.oracle).can_complete_deferral(device, member_id, blob)
+    });
+    assert_eq!(results, [true, false, false, false]);
+}
+
+#[test]
+fn original_that_its_backup_has_superseded_does_not_depart() {
+    let mut simulation = Simulation::from_seed(1);
+    let [remover, original] = simulation.create_group();
+    simulation.set_presence(original, Presence::Asleep);
+    let backup = simulation.take_closed_backup(original);
+    let copy = simulation.restore_snapshot(&backup);
+    simulation.add_device(remover);
+    simulation.run_for(MINUTE);
+
+    simulation.remove_device(remover, copy).unwrap();
+
+    let has_departed = |device| simulation.oracle.has_departed(device);
+    assert_eq!([original, copy].map(has_departed), [false, true]);
+}

@@ -1,0 +1,189 @@
+//! Evidence that a device has signed a deletion before its removal returned.
+//!
+//! A node that is cut off stores a removed device's deletion, and repair then makes it look like a `sent` one. So an
+//! author first leaves a *deletion marker* in a mailbox of its own, which has no cells and outlasts the epochs. After
+//! the seals, its remover copies those markers into a write-once slot of the next epoch: the *marker snapshot*.
+//!
+//! **Invariant.** A snapshot names each `sent` deletion of an unmodified author or a later one of its stream, and
+//! none that was signed after the removal returned.
+
+use std::collections::BTreeSet;
+
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate, WriteOperation, WriteResponse};
+use sorrel_wire::{ReadKey, ReaderToken};
+
+use crate::base::database::Database;
+use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
+use crate::base::storage::StorageResult;
+use crate::roster::membership::get_slot_value;
+use crate::roster::{Epoch, Roster, Slot};
+use crate::transport::context::Context;
+use crate::transport::request::Requests;
+use crate::transport::session::Address;
+
+/// Most markers of one write. Until it replaces them, the set also has those of the previous one.
+const MAX_MARKER_COUNT: usize = MAX_READER_TOKENS / 2;
+
+pub(crate) type DeletionMarkers = BTreeSet<ReaderToken>;
+
+/// Makes the own set have the markers of some deletions, and no others.
+#[derive(Default)]
+pub(crate) enum MarkerWrite {
+    #[default]
+    Unstarted,
+    Reading(Address, Requests),
+    Writing(Requests),
+    Confirmed,
+}
+
+/// Claims the snapshot of a removed device.
+#[derive(Default)]
+pub(crate) enum SnapshotWrite {
+    #[default]
+    Unstarted,
+    Reading(Slot, Requests),
+    Claiming(Requests),
+}
+
+/// Reads the snapshot of a former member.
+pub(crate) enum SnapshotRead {
+    Open(Slot, Requests),
+    /// `None` if no removal has returned, or only that of release 0.4.0.
+    Finished(Option<DeletionMarkers>),
+}
+
+pub(crate) fn derive_deletion_marker(id: RecordId) -> ReaderToken {
+    ReaderToken(derive_bytes("deletion marker", &[&id.position.hash.0]))
+}
+
+impl MarkerWrite {
+    /// `ids` are the last `sent` deletion of the member `own_id`, and its later ones.
+    pub fn drive_requests(
+        &mut self,
+        (own_id, ids): (DeviceId, &[RecordId]),
+        roster: &Roster,
+        context: &mut Context,
+    ) {
+        if let (Self::Unstarted, Some(address)) = (&self, derive_address(own_id, roster)) {
+            let requests = start_read(&address);
+            *self = Self::Reading(address, requests);
+        }
+        if let Self::Reading(address, requests) = self
+            && let Some(responses) = requests.poll(context)
+        {
+            // Of a long series, the last one proves the others once it has arrived.
+            let ids = ids.iter().take(MAX_MARKER_COUNT - 1).chain(ids.last());
+            let markers = DeletionMarkers::from_iter(ids.copied().map(derive_deletion_marker));
+            let mut stale_markers = &get_markers(responses) - &markers;
+            let mut requests = Requests::default();
+            // A marker that the read has shown may be on a minority.
+            for &token in &markers {
+                let replaced = std::iter::from_fn(|| stale_markers.pop_first());
+                let replaced = replaced.take(MAX_READER_TOKENS).collect();
+                let (append, marker) = (Vec::new(), TokenUpdate { token, replaced });
+                requests.push(address, WriteOperation::MarkedAppend { append, marker });
+            }
+            *self = Self::Writing(requests);
+        }
+        if let Self::Writing(requests) = self
+            && requests.poll(context).is_some()
+        {
+            *self = Self::Confirmed;
+        }
+    }
+}
+
+impl SnapshotWrite {
+    /// Returns whether the former member `device_id` has a snapshot, or this device cannot claim one. The mailboxes
+    /// that it knows are sealed.
+    pub fn poll_claim(
+        &mut self,
+        device_id: DeviceId,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<bool> {
+        if let Self::Unstarted = self {
+            let slot = find_slot(device_id, roster, &mut context.database)?;
+            let Some((slot, address)) = slot.zip(derive_address(device_id, roster)) else {
+                return Ok(true);
+            };
+            *self = Self::Reading(slot, start_read(&address));
+        }
+        if let Self::Reading(slot, requests) = self
+            && let Some(responses) = requests.poll(context)
+        {
+            let markers = Vec::from_iter(get_markers(responses));
+            let claim = WriteOperation::ClaimSlot(slot.seal(&markers));
+            *self = Self::Claiming(Requests::new(&slot.get_address(), claim));
+        }
+        Ok(match self {
+            Self::Claiming(requests) => requests.poll(context).is_some(),
+            _ => false,
+        })
+    }
+}
+
+impl SnapshotRead {
+    pub fn start_read(
+        device_id: DeviceId,
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult<Self> {
+        Ok(match find_slot(device_id, roster, database)? {
+            Some(slot) => {
+                let requests = Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
+                Self::Open(slot, requests)
+            }
+            None => Self::Finished(None),
+        })
+    }
+
+    pub fn drive_request(&mut self, context: &mut Context) {
+        if let Self::Open(slot, requests) = self
+            && let Some(mut responses) = requests.poll(context)
+        {
+            let value = responses.pop().and_then(get_slot_value);
+            let open_value = |value| slot.open::<Vec<ReaderToken>>(&value).unwrap_or_default();
+            *self = Self::Finished(value.map(open_value).map(DeletionMarkers::from_iter));
+        }
+    }
+}
+
+/// Returns the mailbox for the markers of `device_id`, which its link code alone does not reveal.
+fn derive_address(device_id: DeviceId, roster: &Roster) -> Option<Address> {
+    let secret = &roster.get_public_identity(device_id)?.bootstrap_secret;
+    let read_key = ReadKey(
+        secret
+            .derive("deletion markers", &roster.get_group_id().0)
+            .0,
+    );
+    Some(Address::new(read_key.derive_write_key(), None))
+}
+
+/// Returns the slot of the snapshot of `device_id`, if this device knows the epoch that has ended its membership.
+fn find_slot(
+    device_id: DeviceId,
+    roster: &Roster,
+    database: &mut Database,
+) -> StorageResult<Option<Slot>> {
+    let end_epoch = (roster.get_listing(device_id)).and_then(|listing| listing.end_epoch);
+    let Some(number) = end_epoch.filter(|&number| number >= roster.get_first_epoch()) else {
+        return Ok(None);
+    };
+    let epoch = Epoch::load(number, database)?;
+    Ok(Some(epoch.get_snapshot_slot(device_id)))
+}
+
+fn start_read(address: &Address) -> Requests {
+    Requests::new(address, WriteOperation::ReadMarkers { should_seal: false })
+}
+
+/// Only a modified program seals the mailbox, which then proves nothing.
+fn get_markers(mut responses: Vec<WriteResponse>) -> DeletionMarkers {
+    match responses.pop() {
+        Some(WriteResponse::Markers(markers)) => markers.into_iter().collect(),
+        _ => DeletionMarkers::new(),
+    }
+}

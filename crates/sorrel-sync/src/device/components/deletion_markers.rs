@@ -1,0 +1,64 @@
+//! Writes and reads the [deletion markers](crate::delivery::deletion_markers) and their snapshots.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Components;
+use crate::base::identity::DeviceId;
+use crate::base::storage::StorageResult;
+use crate::delivery::deletion_markers::{DeletionMarkers, SnapshotRead};
+use crate::transport::context::Context;
+
+impl Components {
+    /// Marks the own deletions that wait for their check.
+    pub(super) fn write_deletion_markers(&mut self, context: &mut Context) {
+        if let Some(write) = self.outbox.get_marker_write() {
+            let ids = self.deletions.list_marked_ids();
+            let own_id = self.identities.get_current_id();
+            write.drive_requests((own_id, &ids), &self.roster, context);
+        }
+    }
+
+    /// Claims a snapshot for each device that the app has removed. Returns whether all have one. The epoch is usable.
+    pub(super) fn write_marker_snapshots(&mut self, context: &mut Context) -> StorageResult<bool> {
+        let mut target_ids = self.quarantine.list_removal_targets();
+        target_ids.retain(|&id| !self.roster.is_member(id));
+        (self.snapshot_writes).retain(|id, _| target_ids.contains(id));
+        for id in target_ids {
+            let write = self.snapshot_writes.entry(id).or_default();
+            if write.poll_claim(id, &self.roster, context)? {
+                self.snapshot_writes.remove(&id);
+                self.quarantine.remove_removal_target(id);
+            }
+        }
+        Ok(self.snapshot_writes.is_empty())
+    }
+
+    /// Returns the snapshots of those of `device_ids` that have one, once all are read. The reads follow the drain, so
+    /// an empty slot proves that the deletions have arrived before a removal returned.
+    pub(super) fn read_marker_snapshots(
+        &mut self,
+        device_ids: BTreeSet<DeviceId>,
+        context: &mut Context,
+    ) -> StorageResult<Option<BTreeMap<DeviceId, DeletionMarkers>>> {
+        (self.snapshot_reads).retain(|id, _| device_ids.contains(id));
+        let (mut snapshots, mut is_finished) = (BTreeMap::new(), true);
+        for id in device_ids {
+            let read = match self.snapshot_reads.entry(id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let database = &mut context.database;
+                    entry.insert(SnapshotRead::start_read(id, &self.roster, database)?)
+                }
+            };
+            read.drive_request(context);
+            match read {
+                SnapshotRead::Open(..) => is_finished = false,
+                SnapshotRead::Finished(Some(markers)) => _ = snapshots.insert(id, markers.clone()),
+                SnapshotRead::Finished(None) => {}
+            }
+        }
+        self.snapshot_reads.retain(|_, _| !is_finished);
+        Ok(is_finished.then_some(snapshots))
+    }
+}
