@@ -9,6 +9,6 @@
 **Fix.** A received deletion waits in a quarantine until the device has proof that its author was a member when the group got it. [The decision](../decisions/deletion-quarantine.md) has the rule and the alternatives.
 
 **Cost.** One token write and one round trip per recipient and batch of deletions, and one more stored copy of each list for that time. During a recovery no deletion is signed or applied, so it waits for a dormant member like `sent`.
-[49.1](bug-49.1-headless-remover.md) has a case that remains. Members that run 0.4.0 still apply such a deletion, and pass it on.
+[49.1](bug-49.1-headless-remover.md) has a further case. Members that run 0.4.0 still apply such a deletion, and pass it on.
 
 **Test.** `test_removed_deleters.py`, and `removed_deleters.rs` in the simulator's tests. The `deletion` profile has removed devices that go on deleting, and the oracle's rule "removed deleter".

@@ -6,6 +6,6 @@
 
 **Cause.** The restore decides by sequence numbers whether a gap precedes a replacement. After a restored backup has forked the stream, the gap may be on the other branch.
 
-**Fix.** A replacement [names its new blobs](../decisions/archived-replacements.md#naming-the-new-blobs) by their IDs, so no other gap counts. It remains open for the replacements that 0.4.0 has signed. That error is on the side that loses nothing.
+**Fix.** A replacement [names its new blobs](../decisions/archived-replacements.md#naming-the-new-blobs) by their IDs, so no other gap counts. For one that 0.4.0 has signed, the restore [follows the hashes](../decisions/archived-replacements.md#replacements-without-names) of its ancestors.
 
-**Test.** `test_gap_on_another_branch_restores_no_replaced_version`, whose case with 0.4.0 is an expected failure. The oracle now excuses a dropped replacement only if the archive lacks one of its new blobs.
+**Test.** `test_gap_on_another_branch_restores_no_replaced_version`, also with 0.4.0. The oracle now excuses a dropped replacement only if the archive lacks one of its new blobs.

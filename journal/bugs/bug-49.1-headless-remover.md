@@ -6,10 +6,11 @@
 
 **Cause.** A remover without the heads names no record. The laptop sees the same as after a deletion that was `sent` before the removal, and applies it.
 
-**Fix.** Whole for a removed device that runs this release. It uploads a deletion only after the relay has confirmed a token that follows its signature, which a cut-off node cannot do.
-The first fix covered only the outbox. A repair answer sends the deletion instead of each erased record, so answers and redeposits now wait for the same token.
-Open for 0.4.0 and a modified program, which skip that check. [The decision](../decisions/deletion-quarantine.md#what-no-rule-can-keep) says why recipients cannot close it.
+**Fix.** The first fix made an author wait for a token before it uploads a deletion, also in a repair answer. That stopped neither 0.4.0 nor a modified program.
+Now the recipient needs evidence: [a marker](../decisions/deletion-quarantine.md#deletion-markers) that the author has left on the relay, and that the remover has read before its removal returned.
 
-**Cost.** One token write and one round trip before each batch of deletions, and before the blobs and transfer messages behind it.
+**Cost.** Two round trips before each batch of deletions, and before the blobs and transfer messages behind it. Two more and a slot for each removal. A node can link one device's deletions across epochs.
+If no witness has a deletion from before the removal, a dormant member discards it in three cases, and keeps its blobs: 0.4.0 has signed it, the relay has lost its marker, or a gap separates it from the last marked one.
+A remover of 0.4.0 reads no markers, so only the token protects against its target.
 
-**Test.** `test_deletion_quarantine.py`, and `repair_answer_erases_nothing_after_a_removal_without_the_heads` in the simulator's tests. The simulator's removed devices skip the check, so that they still test the quarantine. `modified_program_erases_nothing_after_a_removal_without_the_heads` shows the case that remains, and is expected to fail.
+**Test.** `test_deletion_quarantine.py`, whose stolen phone runs 0.4.0 in one case. In the simulator's tests, `modified_program_erases_nothing_after_a_removal_without_the_heads`, `repair_answer_erases_nothing_after_a_removal_without_the_heads` and `dormant_member_applies_each_sent_deletion_after_a_removal_without_the_heads`.

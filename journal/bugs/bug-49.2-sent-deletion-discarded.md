@@ -8,6 +8,6 @@
 
 **Fix.** The quarantine stores each deletion's epoch, and when each announcing member has joined. If no recipient of the deletion has announced the removal, a head counts that a member has heard of.
 
-**Cost.** Such a head can come from the removed device itself, if a node has been cut off since before the remover joined. That widens what remains of [49.1](bug-49.1-headless-remover.md).
+**Cost.** Such a head can come from the removed device itself, if a node has been cut off since before the remover joined. Since the markers of [49.1](bug-49.1-headless-remover.md), it counts only if the remover runs 0.4.0, or its removal has not returned.
 
 **Test.** `test_deletion_quarantine.py`.

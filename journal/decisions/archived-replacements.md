@@ -37,6 +37,24 @@ That rule guesses, and erred on both sides: [51.5](../bugs/bug-51.5-pruned-snaps
 | Retain each new blob until its deletion is signed. | Rejected on paper. A recipient does not know that a blob replaces others. |
 | Name only the first new blob, and require all records from there on. | Rejected on paper. It has a constant size, but unrelated pruned messages would restore old versions. |
 | Name the new blob beside each old one. | Rejected on paper. It splits the runs, which nearly triples a list, and a restore can only drop a whole deletion. |
-| **Name each new blob that the deletion does not list too.** | Built. 256 edits of one note add one name. The rule above remains for deletions without names. |
+| **Name each new blob that the deletion does not list too.** | Built. 256 edits of one note add one name. |
 
 An unsafe replacement is still stored if it erases nothing. It then indexes its hashes, so it would make an archived repetition of a listed blob a `Duplicate`, which apps ignore. Such a repetition now counts as erased by it.
+
+## Replacements without names
+
+The rule with the exporters' pruned numbers remained for 0.4.0's deletions, with both errors. It is replaced, and segments no longer have those numbers.
+
+**Two executions.** A laptop sends version 1. In the first, the phone sends version 2 without `is_retained`, the laptop prunes it and exports, and the phone sends a retained blob and then signs the deletion. In the second, the pruned blob is a message, and the retained one is version 2. Both archives have version 1, a pruned gap, one retained blob and the same list. Only the phone's queue knew the difference, until it signed. A restore has nobody to wait for, and a refusal restores nothing.
+
+So the restore keeps version 1 in both, with a `Lost` entry for the deletion. Three facts bound that cost:
+
+- Only a gap on the deletion's own path counts, which the hashes show.
+- The new blob follows the old one. So a device that replaces its own blobs is not affected by earlier gaps.
+- 0.4.0 signs deletions in the order of their calls. So the new blob follows each own record that an earlier deletion lists, and usually only the first batch after a gap is dropped.
+
+**Wrong guess.** That the new blob follows the previous deletion. A due batch is signed once its blobs are `sent`, and later calls can be queued by then.
+
+**Rejected.** Trusting a pruned gap if the old blob is retained and a retained one follows the gap. It is right for apps that follow the guide, but the first execution then still loses the note.
+
+**Cost.** The fixture of 0.4.0, in which two devices replace each other's versions after a prune, restores three versions instead of the last. One lookup for each ancestor of a replacement, if the archive has one without names.

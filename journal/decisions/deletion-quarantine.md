@@ -29,16 +29,26 @@ All were compared on paper. Only the last was built.
 After relay data loss, a device sees the same whether a dormant member has only slept, or has removed the deleter first. So deletions wait for the end of the recovery. A recovering device signs none, so that its later blobs still arrive.
 If a user ends that wait by a forced removal or an abandonment of the remover, or the remover has returned to a backup, the removal is lost and the device deletes as a member. The oracle exempts a wipe after such a remover's request, and only on a device whose log lacks the removal.
 
+## Deletion markers
+
 A remover without the heads, or one that joined after the deletion's epoch, got no copy of a `sent` deletion, so its status proves nothing. Discarding such a deletion would undo it in every restore beside a dormant member.
-It is applied, and an unmodified author checks a token before the upload ([49.1](../bugs/bug-49.1-headless-remover.md)). A full fix needs the relay to say which cells a majority had before the seal. These ways around that were examined on paper:
+The first answer was to apply it, and to let an unmodified author check a token before the upload ([49.1](../bugs/bug-49.1-headless-remover.md)). A recipient needs more: a fact that the relay had before the removal returned. Only the remover can observe that.
 
 | Option | Why not |
 |---|---|
 | The recipient inspects the deletion's cells. | Repair copies an unconfirmed cell to a majority. |
 | The remover probes for them after its seals. | A cell's ID derives from the record, which the remover lacks. |
 | The author's token names the deletion, and its backup reads that. | A token has 16 bytes, and a new member cannot read the author's mailbox. |
-| The author leaves the deletion's hash as a marker, and the remover names the markers that it reads with its seals. | It could stop a program that is modified after the removal. But 0.4.0 leaves no such marker, so its deletions stay undecided, and a modified program can pose as 0.4.0 unless each member remembers the author's release. |
+| The markers are in a mailbox of the epoch. | A new remover lacks the keys of earlier epochs, and the device that has sealed those may be the stolen one. |
+| The remover names the markers in its status. | Statuses are replaced and released, so each later one would have to repeat them until every member has answered. |
+| Each deletion claims a slot, and the remover claims the next. | 16 KiB for good per batch. |
 | The removal returns only once every replica has the seal. | The cut-off node still stores the deletion. Only its name changes, to one from before the removal. |
+| **The author leaves a marker in a mailbox of its ID, and the remover copies the markers into a slot.** | Built. It needs no change of the relay or of a message. |
+
+The author keeps the markers of its last `sent` deletion and of the later ones, at most 32 of the relay's 64. Earlier deletions are proven by the hashes from a marked one. It reads the set before each write, because repair can restore replaced markers, and a full set silently drops new ones.
+The remover claims the slot after its statuses, so that its heads still validate unmarked deletions. A recipient reads the slot only for a deletion that no status decides, and after its drain. An empty slot then proves that the deletion has arrived before the removal returned.
+
+**What stays undecided.** 0.4.0 leaves no marker. In one execution it has a deletion confirmed and is then removed by its backup. In the other it is removed first, and a cut-off node stores the same cells. The dormant member's mailbox, the log and the snapshot are equal, and the only other holder is the removed device, so no wait helps. The deletion is discarded, which erases nothing. The app gets `Lost` for its number if a later record is known.
 
 ## Wrong guesses
 
