@@ -2,7 +2,7 @@
 
 import pytest
 from harness.cluster import Cluster
-from harness.deletions import send_blob
+from harness.deletions import prune_devices, send_blob
 from harness.devices import Session, create_group, decode_blobs, select_events, sync_devices
 from harness.processes import require_condition
 
@@ -41,9 +41,9 @@ def test_repetition_that_overtakes_the_first_blob_is_not_shown(root, has_trigger
     assert late_ids == (repetition_ids if has_trigger else [])
 
 
-@pytest.mark.known_issue("55.2")
+@pytest.mark.parametrize("is_pruned", [False, True])
 def test_deletion_of_a_repetition_with_an_alias_ends_the_first_blob(
-    root, has_trigger, third_release
+    root, has_trigger, third_release, is_pruned
 ):
     """The trigger is that the backup of 0.3.0 sends before its first sync."""
     cluster = Cluster(root, program=third_release).start_all()
@@ -51,10 +51,13 @@ def test_deletion_of_a_repetition_with_an_alias_ends_the_first_blob(
     backup = phone.copy_directory("backup")
     cluster.upgrade_program()
     sync_devices(devices, 2)
-    send_blob(phone, b"message", "--key=1")
+    send_blob(phone, b"message", "--key=1", "--retain")
     if not has_trigger:
         sync_devices([backup, tablet], 3)
     repetition_id = send_blob(backup, b"message", "--key=1")
+    if is_pruned:
+        sync_devices([backup, phone, tablet], 3)
+        prune_devices([backup, phone, tablet])
 
     backup.run_command("delete", repetition_id)
     sync_devices([backup, phone, tablet], 2)

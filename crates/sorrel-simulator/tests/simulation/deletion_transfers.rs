@@ -35,6 +35,29 @@ fn new_device_gets_history_without_the_deleted_blob_while_its_adder_sleeps() {
     wake_and_converge(&mut simulation);
 }
 
+/// The new device lacks the records between the deletion and the head that the remover has acknowledged.
+#[test]
+fn new_device_applies_the_deletions_of_its_removed_adder() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 2);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    send_until_sent(&mut simulation, phone, 2);
+    evict_copies(&mut simulation, laptop);
+    let new_device = simulation.add_dormant_device(phone);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.force_removal(tablet, phone);
+    simulation.set_presence(tablet, Presence::Asleep);
+
+    simulation.set_presences(&[laptop, new_device], Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_read_blobs(new_device), blobs[1..]);
+    wake_and_converge(&mut simulation);
+}
+
 #[test]
 fn new_device_reads_nothing_before_the_deletions_of_a_slow_adder() {
     let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(2);

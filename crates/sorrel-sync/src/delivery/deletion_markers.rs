@@ -6,6 +6,8 @@
 //!
 //! **Invariant.** A snapshot names each `sent` deletion of an unmodified author or a later one of its stream, and
 //! none that was signed after the removal returned.
+//!
+//! The reservation of a link code is evidence too, because it has the adder's digests and precedes the addition.
 
 use std::collections::BTreeSet;
 
@@ -14,11 +16,12 @@ use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate, WriteOperation, Write
 use sorrel_wire::{ReadKey, ReaderToken};
 
 use crate::base::database::Database;
-use crate::base::identity::DeviceId;
+use crate::base::identity::{DeviceId, PublicIdentity};
 use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
+use crate::message::{DeletionDigest, ReservationNote};
 use crate::roster::membership::get_slot_value;
-use crate::roster::{Epoch, Roster, Slot};
+use crate::roster::{ChangeId, Epoch, Roster, Slot, open_reservation_note};
 use crate::transport::context::Context;
 use crate::transport::request::Requests;
 use crate::transport::session::Address;
@@ -47,11 +50,16 @@ pub(crate) enum SnapshotWrite {
     Claiming(Requests),
 }
 
-/// Reads the snapshot of a former member.
-pub(crate) enum SnapshotRead {
-    Open(Slot, Requests),
+/// Reads what a former member has left on the relay before its removal.
+#[derive(Default)]
+pub(crate) struct EvidenceRead {
+    snapshot: Option<(Slot, Requests)>,
+    /// If it has added this device: the change, and the read of the reservation.
+    reservation: Option<(ChangeId, Requests)>,
     /// `None` if no removal has returned, or only that of release 0.4.0.
-    Finished(Option<DeletionMarkers>),
+    pub markers: Option<DeletionMarkers>,
+    /// Its deletions before it has added this device.
+    pub digests: Vec<DeletionDigest>,
 }
 
 pub(crate) fn derive_deletion_marker(id: RecordId) -> ReaderToken {
@@ -125,29 +133,55 @@ impl SnapshotWrite {
     }
 }
 
-impl SnapshotRead {
+impl EvidenceRead {
+    /// `first_identity` is the one with which this directory was added.
     pub fn start_read(
         device_id: DeviceId,
-        roster: &Roster,
+        (first_identity, roster): (&PublicIdentity, &Roster),
         database: &mut Database,
     ) -> StorageResult<Self> {
-        Ok(match find_slot(device_id, roster, database)? {
-            Some(slot) => {
-                let requests = Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
-                Self::Open(slot, requests)
-            }
-            None => Self::Finished(None),
+        let read_slot = |slot: &Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
+        let addition = roster.load_transition(roster.get_first_epoch(), database)?;
+        let addition = addition.filter(|addition| addition.get_author() == device_id);
+        Ok(Self {
+            snapshot: find_slot(device_id, roster, database)?.map(|slot| {
+                let requests = read_slot(&slot);
+                (slot, requests)
+            }),
+            reservation: addition.map(|addition| {
+                let requests = read_slot(&Slot::for_reservation(first_identity));
+                (addition.get_change_id(), requests)
+            }),
+            ..Self::default()
         })
     }
 
-    pub fn drive_request(&mut self, context: &mut Context) {
-        if let Self::Open(slot, requests) = self
-            && let Some(mut responses) = requests.poll(context)
+    /// Returns whether all is read.
+    pub fn poll_requests(
+        &mut self,
+        first_identity: &PublicIdentity,
+        context: &mut Context,
+    ) -> bool {
+        let mut poll_slot =
+            |requests: &mut Requests| Some(requests.poll(context)?.pop().and_then(get_slot_value));
+        if let Some((slot, requests)) = &mut self.snapshot
+            && let Some(value) = poll_slot(requests)
         {
-            let value = responses.pop().and_then(get_slot_value);
             let open_value = |value| slot.open::<Vec<ReaderToken>>(&value).unwrap_or_default();
-            *self = Self::Finished(value.map(open_value).map(DeletionMarkers::from_iter));
+            self.markers = value.map(open_value).map(DeletionMarkers::from_iter);
+            self.snapshot = None;
         }
+        if let Some((change_id, requests)) = &mut self.reservation
+            && let Some(value) = poll_slot(requests)
+        {
+            let note =
+                value.and_then(|value| open_reservation_note(&value, first_identity, *change_id));
+            self.digests = note
+                .and_then(ReservationNote::into_digests)
+                .unwrap_or_default();
+            self.reservation = None;
+        }
+        self.snapshot.is_none() && self.reservation.is_none()
     }
 }
 

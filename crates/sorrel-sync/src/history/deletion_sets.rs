@@ -1,6 +1,6 @@
 //! Compares and enumerates the deletions that have taken effect, whether or not they are in their streams.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sorrel_wire::keys::derive_bytes;
 
@@ -17,7 +17,7 @@ impl History {
         &self,
         database: &mut Database,
     ) -> StorageResult<Vec<DeletionDigest>> {
-        self.compute_deletion_digests(|_| true, database)
+        Ok(compute_deletion_digests(self.list_deletion_ids(database)?))
     }
 
     /// Returns by author the number through which the sender of `digests` has exactly this device's deletions.
@@ -26,11 +26,22 @@ impl History {
         digests: &[DeletionDigest],
         database: &mut Database,
     ) -> StorageResult<BTreeMap<DeviceId, u64>> {
+        self.find_shared_deletions_with(digests, BTreeSet::new(), database)
+    }
+
+    /// Like [`Self::find_shared_deletions`], if this device also had `ids`.
+    pub fn find_shared_deletions_with(
+        &self,
+        digests: &[DeletionDigest],
+        mut ids: BTreeSet<RecordId>,
+        database: &mut Database,
+    ) -> StorageResult<BTreeMap<DeviceId, u64>> {
         let digests = BTreeMap::from_iter(digests.iter().map(|digest| (digest.author, digest)));
-        let is_covered = |id: RecordId| {
+        ids.extend(self.list_deletion_ids(database)?);
+        ids.retain(|id| {
             (digests.get(&id.author)).is_some_and(|digest| id.position.seq <= digest.last_seq)
-        };
-        let own_digests = self.compute_deletion_digests(is_covered, database)?;
+        });
+        let own_digests = compute_deletion_digests(ids);
         let shared = (own_digests.iter()).filter(|&own| digests[&own.author] == own);
         Ok(shared.map(|own| (own.author, own.last_seq)).collect())
     }
@@ -62,34 +73,35 @@ impl History {
         *self.has_deletions
     }
 
-    fn compute_deletion_digests(
-        &self,
-        is_included: impl Fn(RecordId) -> bool,
-        database: &mut Database,
-    ) -> StorageResult<Vec<DeletionDigest>> {
-        let mut digests = BTreeMap::<DeviceId, DeletionDigest>::new();
+    fn list_deletion_ids(&self, database: &mut Database) -> StorageResult<BTreeSet<RecordId>> {
+        let mut ids = BTreeSet::new();
         let mut scan = PagedScan::<StoredDeletion>::with_prefix(Key::new(Table::Deletion));
         while *self.has_deletions
             && let Some((_, StoredDeletion { record, .. })) = scan.read_next(database)?
         {
-            let RecordId { author, position } = record.id;
-            if is_included(record.id) {
-                let previous = digests.get(&author).map(|digest| digest.hash);
-                let hash = derive_bytes(
-                    "deletion digest",
-                    &[&previous.unwrap_or_default(), &position.hash.0],
-                );
-                let last_seq = position.seq;
-                digests.insert(
-                    author,
-                    DeletionDigest {
-                        author,
-                        last_seq,
-                        hash,
-                    },
-                );
-            }
+            ids.insert(record.id);
         }
-        Ok(digests.into_values().collect())
+        Ok(ids)
     }
+}
+
+fn compute_deletion_digests(ids: BTreeSet<RecordId>) -> Vec<DeletionDigest> {
+    let mut digests = BTreeMap::<DeviceId, DeletionDigest>::new();
+    for RecordId { author, position } in ids {
+        let previous = digests.get(&author).map(|digest| digest.hash);
+        let hash = derive_bytes(
+            "deletion digest",
+            &[&previous.unwrap_or_default(), &position.hash.0],
+        );
+        let last_seq = position.seq;
+        digests.insert(
+            author,
+            DeletionDigest {
+                author,
+                last_seq,
+                hash,
+            },
+        );
+    }
+    digests.into_values().collect()
 }

@@ -97,7 +97,7 @@ impl History {
         roster: &Roster,
         database: &mut Database,
     ) -> StorageResult<impl Iterator<Item = HashPrefix> + use<>> {
-        let alias_hash = self.compute_alias_hash(record, roster, database)?;
+        let alias_hash = self.aliases.compute_hash(record, roster, database)?;
         Ok(std::iter::once(record.get_hash_prefix()).chain(alias_hash))
     }
 

@@ -6,7 +6,7 @@
 //! | Its sender is | It takes effect |
 //! |---|---|
 //! | a member | Once the relay has confirmed a later token, or the log is read past the epoch of its mailbox. |
-//! | no member | After the drain, if its author is a member, if another device has forwarded it, or if it precedes a head that a witness has acknowledged. |
+//! | no member | After the drain, if its author is a member, if another device has forwarded it, if the reservation of this device has its digest, or if it precedes a head that a witness has acknowledged. |
 //!
 //! A member that has joined after the epoch of a deletion's mailbox got no copy of it. Unless another one has announced
 //! the removal, the deletion is *undecided*, and also takes effect if it is, or precedes, one in the
@@ -26,6 +26,7 @@ use crate::base::storage::StorageResult;
 use crate::delivery::deletion_markers::derive_deletion_marker;
 use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
 use crate::history::{ArrivedRecord, Claim, DeletionList};
+use crate::message::DeletionDigest;
 use crate::roster::group::Group;
 use crate::transport::context::Context;
 
@@ -87,7 +88,7 @@ impl Components {
         let has_read_cells = self.has_read_cells(context);
         let is_former_check_due = has_read_cells && self.completeness.has_heads();
         if !is_former_check_due || !self.is_epoch_proven() {
-            self.snapshot_reads.clear();
+            self.evidence_reads.clear();
         }
         if !self.is_epoch_proven() {
             if self.completeness.has_noticed_loss() {
@@ -244,18 +245,26 @@ impl Components {
     }
 
     /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained. Returns false while it
-    /// waits for snapshots.
+    /// waits for evidence.
     fn resolve_former_senders(
         &mut self,
         senders: BTreeMap<DeviceId, SenderState>,
         context: &mut Context,
     ) -> StorageResult<bool> {
-        let mut device_ids = BTreeSet::new();
+        let (mut device_ids, mut adder_id) = (BTreeSet::new(), None);
+        if !senders.is_empty() {
+            let first_epoch = self.roster.get_first_epoch();
+            let addition = (self.roster).load_transition(first_epoch, &mut context.database)?;
+            adder_id = addition.map(|addition| addition.get_author());
+        }
         for (&sender, state) in &senders {
             let mut scan = Quarantine::scan_deletions(sender);
             while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
                 let author = deletion.record.id.author;
-                if !self.is_witness(sender, author) && self.is_undecided((sender, state), &deletion)
+                let may_be_pushed =
+                    Some(sender) == adder_id && deletion.epoch == self.roster.get_first_epoch();
+                if !self.is_witness(sender, author)
+                    && (may_be_pushed || self.is_undecided((sender, state), &deletion))
                 {
                     // A copy also uploads the deletions of its earlier IDs.
                     device_ids.insert(sender);
@@ -263,9 +272,12 @@ impl Components {
                 }
             }
         }
-        let Some(snapshots) = self.read_marker_snapshots(device_ids, context)? else {
+        let Some(evidence) = self.read_evidence(device_ids, context)? else {
             return Ok(false);
         };
+        let reads = evidence.iter();
+        let snapshots =
+            BTreeMap::from_iter(reads.filter_map(|(&id, read)| Some((id, read.markers.as_ref()?))));
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
             let precedes_commit = !state.follows_relay_loss
@@ -294,6 +306,9 @@ impl Components {
                 }
             }
         }
+        if let Some(read) = adder_id.and_then(|id| evidence.get(&id)) {
+            self.admit_reserved_deletions(&mut entries, &read.digests, context)?;
+        }
         // The list of one deletion may complete the path to another.
         while self.admit_named_deletions(&mut entries, HeadKind::Acknowledged, context)?
             || self.admit_named_deletions(&mut entries, HeadKind::Heard, context)?
@@ -305,6 +320,24 @@ impl Components {
             }
         }
         Ok(true)
+    }
+
+    /// Stores and removes those of `entries` that `digests`, from the reservation of this device's link code, stand for.
+    fn admit_reserved_deletions(
+        &mut self,
+        entries: &mut BTreeMap<RecordId, FormerEntry>,
+        digests: &[DeletionDigest],
+        context: &mut Context,
+    ) -> StorageResult {
+        let (ids, database) = (entries.keys().copied().collect(), &mut context.database);
+        let shared_seqs = (self.history).find_shared_deletions_with(digests, ids, database)?;
+        let is_shared = |id: &RecordId| Some(&id.position.seq) <= shared_seqs.get(&id.author);
+        for (id, entry) in entries.extract_if(.., |id, _| is_shared(id)) {
+            for sender in entry.senders {
+                self.store_deletions(sender, &[id], context)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether no recipient of the first copy of `deletion` has announced the removal of its `sender`.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Components;
 use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
-use crate::delivery::deletion_markers::{DeletionMarkers, SnapshotRead};
+use crate::delivery::deletion_markers::EvidenceRead;
 use crate::transport::context::Context;
 
 impl Components {
@@ -34,31 +34,29 @@ impl Components {
         Ok(self.snapshot_writes.is_empty())
     }
 
-    /// Returns the snapshots of those of `device_ids` that have one, once all are read. The reads follow the drain, so
-    /// an empty slot proves that the deletions have arrived before a removal returned.
-    pub(super) fn read_marker_snapshots(
+    /// Returns the evidence of each of `device_ids`, once all is read. The reads follow the drain, so an empty slot
+    /// proves that the deletions have arrived before a removal returned.
+    pub(super) fn read_evidence(
         &mut self,
         device_ids: BTreeSet<DeviceId>,
         context: &mut Context,
-    ) -> StorageResult<Option<BTreeMap<DeviceId, DeletionMarkers>>> {
-        (self.snapshot_reads).retain(|id, _| device_ids.contains(id));
-        let (mut snapshots, mut is_finished) = (BTreeMap::new(), true);
+    ) -> StorageResult<Option<BTreeMap<DeviceId, EvidenceRead>>> {
+        (self.evidence_reads).retain(|id, _| device_ids.contains(id));
+        let (identity, mut is_finished) = (&self.identities.get_first().public_identity, true);
         for id in device_ids {
-            let read = match self.snapshot_reads.entry(id) {
+            let read = match self.evidence_reads.entry(id) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let database = &mut context.database;
-                    entry.insert(SnapshotRead::start_read(id, &self.roster, database)?)
+                    entry.insert(EvidenceRead::start_read(
+                        id,
+                        (identity, &self.roster),
+                        database,
+                    )?)
                 }
             };
-            read.drive_request(context);
-            match read {
-                SnapshotRead::Open(..) => is_finished = false,
-                SnapshotRead::Finished(Some(markers)) => _ = snapshots.insert(id, markers.clone()),
-                SnapshotRead::Finished(None) => {}
-            }
+            is_finished &= read.poll_requests(identity, context);
         }
-        self.snapshot_reads.retain(|_, _| !is_finished);
-        Ok(is_finished.then_some(snapshots))
+        Ok(is_finished.then(|| std::mem::take(&mut self.evidence_reads)))
     }
 }
