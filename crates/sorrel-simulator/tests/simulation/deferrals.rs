@@ -385,3 +385,33 @@ fn deleted_blob_below_a_lost_one_is_not_reported_as_lost() {
 
     assert_eq!(simulation.list_lost_blobs(new_device), pruned[1..]);
 }
+
+/// An attachment has no predecessor, so the new device asks for that record, which every member has pruned.
+#[test]
+fn deletion_that_begins_the_stream_of_a_copy_is_not_reported_as_lost() {
+    for has_dormant_member in [false, true] {
+        let mut simulation = Simulation::from_seed(1);
+        let [original, holder] = simulation.create_group();
+        let backup = simulation.take_closed_backup(original);
+        let blobs = send_until_sent(&mut simulation, original, 1);
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_until_converged();
+        simulation.delete_blobs(copy, &blobs);
+        let pruned = send_until_sent(&mut simulation, copy, 1);
+        simulation.run_until_converged();
+        for device in [original, holder, copy] {
+            assert_eq!(simulation.prune(device), 1);
+        }
+        simulation.delete_blobs(copy, &pruned);
+        simulation.run_until_converged();
+        if has_dormant_member {
+            simulation.set_presence(holder, Presence::Asleep);
+        }
+        let new_device = simulation.add_device(copy);
+        wait_until_synced(&mut simulation, new_device);
+
+        wake_and_converge(&mut simulation);
+
+        assert_eq!(simulation.list_lost_blobs(new_device), []);
+    }
+}

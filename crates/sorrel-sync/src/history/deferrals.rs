@@ -99,6 +99,10 @@ impl History {
             (deferral.gaps.keys()).all(|&position| is_lacked(RecordId { author, position }))
         });
         for sender in Vec::from_iter(lost.map(|(&author, _)| author)) {
+            let ends = self.iterate_deferred_ends().map(|(end, _)| end);
+            for end in Vec::from_iter(ends.filter(|end| end.author == sender)) {
+                self.apply_first_deletion(end, roster, context)?;
+            }
             // Each report must name a missing blob. An end is one, but its number can be reported or applied already.
             let ranges = (self.deferrals.get(&sender)).map(Deferral::list_ranges_without_end);
             for seqs in ranges.unwrap_or_default() {
