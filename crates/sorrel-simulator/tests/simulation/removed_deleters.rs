@@ -5,7 +5,10 @@ use sorrel_simulator::device::{
 };
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 
-use crate::{send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge};
+use crate::abandonment::abandon_member;
+use crate::{
+    add_restricted_device, send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge,
+};
 
 /// Returns a phone, a stolen device and a laptop, which all have the phone's blobs.
 fn create_family(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
@@ -212,6 +215,38 @@ fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
 
         assert_eq!(count_stored_blobs(&mut simulation, laptop), 0);
     }
+}
+
+/// The restored tablet has got no copy of the deletion, and takes its own heads for all.
+#[test]
+fn dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
+    let mut simulation = Simulation::from_seed(2);
+    let [deleter, laptop] = simulation.create_group();
+    let tablet = add_restricted_device(&mut simulation, deleter);
+    let blobs = send_until_sent(&mut simulation, deleter, 3);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(tablet);
+    send_until_sent(&mut simulation, tablet, 1);
+    simulation.run_until_converged();
+    simulation.destroy(tablet);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(deleter, &blobs);
+    simulation.run_for(MINUTE);
+    let change_id = simulation.request_departure(deleter, true).unwrap();
+    assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    for member in [tablet, laptop] {
+        abandon_member(&mut simulation, copy, member);
+    }
+    simulation.run_for(MINUTE);
+    simulation.set_presence(copy, Presence::Asleep);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(count_stored_blobs(&mut simulation, laptop), 1);
+    wake_and_converge(&mut simulation);
 }
 
 #[test]

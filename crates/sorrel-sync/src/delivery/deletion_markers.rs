@@ -21,7 +21,7 @@ use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
 use crate::message::{DeletionDigest, ReservationNote};
 use crate::roster::membership::get_slot_value;
-use crate::roster::{ChangeId, Epoch, Roster, Slot, open_reservation_note};
+use crate::roster::{Change, ChangeId, Epoch, Roster, Slot, open_reservation_note};
 use crate::transport::context::Context;
 use crate::transport::request::Requests;
 use crate::transport::session::Address;
@@ -60,6 +60,8 @@ pub(crate) struct EvidenceRead {
     pub markers: Option<DeletionMarkers>,
     /// Its deletions before it has added this device.
     pub digests: Vec<DeletionDigest>,
+    /// It has ended its membership itself, so nobody owes a snapshot.
+    pub has_left: bool,
 }
 
 pub(crate) fn derive_deletion_marker(id: RecordId) -> ReaderToken {
@@ -113,7 +115,8 @@ impl SnapshotWrite {
         context: &mut Context,
     ) -> StorageResult<bool> {
         if let Self::Unstarted = self {
-            let slot = find_slot(device_id, roster, &mut context.database)?;
+            let epoch = load_end_epoch(device_id, roster, &mut context.database)?;
+            let slot = epoch.map(|epoch| epoch.get_snapshot_slot(device_id));
             let Some((slot, address)) = slot.zip(derive_address(device_id, roster)) else {
                 return Ok(true);
             };
@@ -143,8 +146,12 @@ impl EvidenceRead {
         let read_slot = |slot: &Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
         let addition = roster.load_transition(roster.get_first_epoch(), database)?;
         let addition = addition.filter(|addition| addition.get_author() == device_id);
+        let epoch = load_end_epoch(device_id, roster, database)?;
+        let entry = epoch.as_ref().and_then(|epoch| epoch.entry.as_ref());
         Ok(Self {
-            snapshot: find_slot(device_id, roster, database)?.map(|slot| {
+            has_left: entry.is_some_and(|(_, entry)| matches!(entry.body.change, Change::Leave)),
+            snapshot: epoch.map(|epoch| {
+                let slot = epoch.get_snapshot_slot(device_id);
                 let requests = read_slot(&slot);
                 (slot, requests)
             }),
@@ -196,18 +203,17 @@ fn derive_address(device_id: DeviceId, roster: &Roster) -> Option<Address> {
     Some(Address::new(read_key.derive_write_key(), None))
 }
 
-/// Returns the slot of the snapshot of `device_id`, if this device knows the epoch that has ended its membership.
-fn find_slot(
+/// Loads the epoch that has ended the membership of `device_id`, if this device knows it.
+fn load_end_epoch(
     device_id: DeviceId,
     roster: &Roster,
     database: &mut Database,
-) -> StorageResult<Option<Slot>> {
+) -> StorageResult<Option<Epoch>> {
     let end_epoch = (roster.get_listing(device_id)).and_then(|listing| listing.end_epoch);
-    let Some(number) = end_epoch.filter(|&number| number >= roster.get_first_epoch()) else {
-        return Ok(None);
-    };
-    let epoch = Epoch::load(number, database)?;
-    Ok(Some(epoch.get_snapshot_slot(device_id)))
+    let number = end_epoch.filter(|&number| number >= roster.get_first_epoch());
+    number
+        .map(|number| Epoch::load(number, database))
+        .transpose()
 }
 
 fn start_read(address: &Address) -> Requests {

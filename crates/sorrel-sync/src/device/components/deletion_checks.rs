@@ -10,8 +10,8 @@
 //!
 //! A member that has joined after the epoch of a deletion's mailbox got no copy of it. Unless another one has announced
 //! the removal, the deletion is *undecided*, and also takes effect if it is, or precedes, one in the
-//! [marker snapshot](crate::delivery::deletion_markers). Without a snapshot, it does so if no member has announced the
-//! removal, or if it precedes a head that one has merely heard of. All others are discarded.
+//! [marker snapshot](crate::delivery::deletion_markers). Without a snapshot, it does so if its sender has left, if no
+//! member has announced the removal, or if it precedes a head that one has merely heard of. All others are discarded.
 //!
 //! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
 //! acknowledges one is a *witness* of it.
@@ -280,11 +280,14 @@ impl Components {
             BTreeMap::from_iter(reads.filter_map(|(&id, read)| Some((id, read.markers.as_ref()?))));
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
-            let precedes_commit = !state.follows_relay_loss
-                && !self.is_removal_announced(sender, u64::MAX)
-                && !snapshots.contains_key(&sender);
+            let precedes_commit =
+                !state.follows_relay_loss && !self.is_removal_announced(sender, u64::MAX);
+            let has_left = evidence.get(&sender).is_some_and(|read| read.has_left);
             let is_valid = |components: &Self, deletion: &QuarantinedDeletion| {
-                precedes_commit || components.is_witness(sender, deletion.record.id.author)
+                components.is_witness(sender, deletion.record.id.author)
+                    || !snapshots.contains_key(&sender)
+                        && (precedes_commit
+                            || has_left && components.is_undecided((sender, state), deletion))
             };
             self.admit_deletions(sender, is_valid, context)?;
         }
