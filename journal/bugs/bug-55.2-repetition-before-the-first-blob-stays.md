@@ -10,6 +10,6 @@
 
 **Cost.** One more lookup for each listed blob. An app that deletes only a `Duplicate` now hides the first blob on every device, where it did so only on some.
 
-**Open.** A deletion lists no alias. So if it lists only a record that has one, a device that has never had that record's bytes keeps the other blob. Only a directory from before 0.4.0 signs aliases, until its first drain.
+**A second cause.** A deletion listed no alias. So if it listed only a record that has one, a device that had never had that record's bytes kept the other blob. It now has each alias hash, in a run without entries, which 0.4.0 ignores. A prune keeps that hash instead of the alias's salt. That costs about 100 bytes per deleted blob with an alias. The hash is gone if 0.4.0 has pruned the record, and then no device ends the other blob.
 
-**Test.** `test_repetition_before_first_blob.py`, whose second test is an expected failure, and `repetitions::deletion_of_either_blob_ends_both_also_after_a_prune`.
+**Test.** `test_repetition_before_first_blob.py`, and `repetitions::deletion_of_either_blob_ends_both_also_after_a_prune`.

@@ -217,7 +217,7 @@ fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
     }
 }
 
-/// The restored tablet has got no copy of the deletion, and takes its own heads for all.
+/// The tablet has taken the deletion and told the laptop nothing. Its backup takes its own heads for all.
 #[test]
 fn dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
     let mut simulation = Simulation::from_seed(2);
@@ -228,10 +228,11 @@ fn dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restor
     let backup = simulation.take_closed_backup(tablet);
     send_until_sent(&mut simulation, tablet, 1);
     simulation.run_until_converged();
-    simulation.destroy(tablet);
     simulation.set_presence(laptop, Presence::Asleep);
+    simulation.drop_updates(tablet, laptop);
     simulation.delete_blobs(deleter, &blobs);
     simulation.run_for(MINUTE);
+    simulation.destroy(tablet);
     let change_id = simulation.request_departure(deleter, true).unwrap();
     assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
     let copy = simulation.restore_backup(&backup);
