@@ -240,7 +240,10 @@ fn dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restor
     for member in [tablet, laptop] {
         abandon_member(&mut simulation, copy, member);
     }
+    // It sends each member a full status.
+    simulation.start_handover(copy, None);
     simulation.run_for(MINUTE);
+    simulation.cancel_handover(copy);
     simulation.set_presence(copy, Presence::Asleep);
 
     simulation.set_presence(laptop, Presence::Online);
