@@ -2,7 +2,7 @@
 
 **Found by** a model that ran `deletion` seed 67020734, which failed with "premature synced".
 
-**Symptom.** A device deletes and leaves. A restored member, which has got no copy of the deletion, names its heads. A dormant member then discards the deletion in its mailbox, and is `synced` with the blobs.
+**Symptom.** A device deletes and leaves. A restored member, which has got no copy of the deletion, names its heads. Another member then discards the deletion in its mailbox, and is `synced` with the blobs.
 
 **Cause.** Such a status counted as proof that the departure had returned, so the deletion needed a head that somebody had heard of. Nobody claims a marker snapshot after a leave.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A modified program that leaves can still delete through a cut-off node until then. A `remove` of its ID claims the snapshot, which ends that.
 
-**Test.** `dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restore` in the simulator's tests.
+**Test.** `applies_the_deletion_of_a_device_that_has_left_before_a_restore` in the simulator's tests.

@@ -25,7 +25,7 @@ fn create_waiting_device() -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
     (simulation, [author, holder, device], blobs)
 }
 
-pub fn abandon_member(simulation: &mut Simulation, device: DeviceHandle, member: DeviceHandle) {
+fn abandon_member(simulation: &mut Simulation, device: DeviceHandle, member: DeviceHandle) {
     let result = simulation.request_removal(device, simulation.get_device_id(member), true);
     assert!(
         matches!(result, Err(DeviceError::NotRemoved { .. })),

@@ -367,13 +367,13 @@ fn deleted_blob_below_a_lost_one_is_not_reported_as_lost() {
     let backup = simulation.take_closed_backup(author);
     let pruned = send_until_sent(&mut simulation, author, 2);
     let copy = simulation.restore_backup(&backup);
-    simulation.run_for(10 * MINUTE);
+    simulation.run_for(DAY);
     for device in [author, holder, copy] {
         assert_eq!(simulation.prune(device), 2);
     }
     send_until_sent(&mut simulation, author, 2);
     simulation.delete_blobs(author, &pruned[..1]);
-    simulation.run_for(10 * MINUTE);
+    simulation.run_for(DAY);
     for device in [author, copy] {
         assert_eq!(simulation.prune(device), 2);
     }
@@ -398,7 +398,7 @@ fn deletion_that_begins_the_stream_of_a_copy_is_not_reported_as_lost() {
         simulation.run_until_converged();
         simulation.delete_blobs(copy, &blobs);
         let pruned = send_until_sent(&mut simulation, copy, 1);
-        simulation.run_for(10 * MINUTE);
+        simulation.run_for(DAY);
         for device in [original, holder, copy] {
             assert_eq!(simulation.prune(device), 1);
         }

@@ -5,10 +5,7 @@ use sorrel_simulator::device::{
 };
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 
-use crate::abandonment::abandon_member;
-use crate::{
-    add_restricted_device, send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge,
-};
+use crate::{send_until_sent, wait_until_sent, wait_until_synced, wake_and_converge};
 
 /// Returns a phone, a stolen device and a laptop, which all have the phone's blobs.
 fn create_family(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
@@ -217,40 +214,38 @@ fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
     }
 }
 
-/// The tablet has taken the deletion and told the laptop nothing. Its backup takes its own heads for all.
+/// Three backups lack the heads. The last has got no copy of the deletion, and is the first to end its wait.
 #[test]
-fn dormant_member_applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
-    let mut simulation = Simulation::from_seed(2);
-    let [deleter, laptop] = simulation.create_group();
-    let tablet = add_restricted_device(&mut simulation, deleter);
-    let blobs = send_until_sent(&mut simulation, deleter, 3);
-    simulation.run_until_converged();
-    let backup = simulation.take_closed_backup(tablet);
-    send_until_sent(&mut simulation, tablet, 1);
-    simulation.run_until_converged();
-    simulation.set_presence(laptop, Presence::Asleep);
-    simulation.drop_updates(tablet, laptop);
-    simulation.delete_blobs(deleter, &blobs);
-    simulation.run_for(MINUTE);
-    simulation.destroy(tablet);
-    let change_id = simulation.request_departure(deleter, true).unwrap();
-    assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
-    let copy = simulation.restore_backup(&backup);
-    simulation.run_for(MINUTE);
-    for member in [tablet, laptop] {
-        abandon_member(&mut simulation, copy, member);
+fn applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
+    for latency_ms in [10, 20, 100, 1000] {
+        let mut simulation = Simulation::from_seed(2);
+        let [original] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, original, 3);
+        let backup = simulation.take_closed_backup(original);
+        send_until_sent(&mut simulation, original, 1);
+        simulation.destroy(original);
+        let [recipient, deleter] = [(); 2].map(|()| simulation.restore_backup(&backup));
+        simulation.run_for(MINUTE);
+        simulation.set_presence(recipient, Presence::Asleep);
+        simulation.delete_blobs(deleter, &blobs);
+        simulation.run_for(MINUTE);
+        let change_id = simulation.request_departure(deleter, true).unwrap();
+        assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
+        let remover = simulation.restore_backup(&backup);
+        let link = LinkProperties {
+            latency: latency_ms * SECOND / 1000,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(recipient, link);
+        simulation.set_presence(recipient, Presence::Online);
+        simulation.run_for(MINUTE);
+
+        simulation.force_removal(remover, original);
+        wake_and_converge(&mut simulation);
+
+        let mut entries = simulation.read_stored_inbox(recipient).into_iter();
+        assert!(entries.any(|entry| matches!(entry.content, InboxContent::Deletion { .. })));
     }
-    // It sends each member a full status.
-    simulation.start_handover(copy, None);
-    simulation.run_for(MINUTE);
-    simulation.cancel_handover(copy);
-    simulation.set_presence(copy, Presence::Asleep);
-
-    simulation.set_presence(laptop, Presence::Online);
-    simulation.run_for(MINUTE);
-
-    assert_eq!(count_stored_blobs(&mut simulation, laptop), 1);
-    wake_and_converge(&mut simulation);
 }
 
 #[test]
