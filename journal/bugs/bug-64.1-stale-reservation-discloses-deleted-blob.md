@@ -13,4 +13,4 @@ Another change ID in the entry would also hide the note, but the app and the add
 **Cost.** One more slot read for a new device with a silent adder, and one claim after a change of the digests. That new device waits for its adder, as before the fix of 54.1. So does one whose adder had records in flight.
 A deletion that reaches the adder unannounced after that comparison is concurrent with the addition, and counts as one that the adder lacks.
 
-**Test.** `test_new_device_reads_no_blob_whose_deletion_follows_the_reservation`. The variant with a repair answer in flight depends on timing, and has no test here. The finder's script passed 5 of 5 runs, each with the revocation.
+**Test.** `test_new_device_reads_no_blob_whose_deletion_follows_the_reservation`. With a repair answer in flight, the simulator's `new_device_reads_no_blob_whose_deletion_reaches_its_adder_during_the_addition`. The finder's script passed 5 of 5 runs, each with the revocation.

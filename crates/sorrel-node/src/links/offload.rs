@@ -34,7 +34,6 @@ const GROUP_COUNT: usize = 2;
 /// It measures CPU time. A thread that only waits for a CPU would gain nothing by another thread.
 pub struct OffloadPolicy {
     configured_percent: Option<u8>,
-    peer_count: usize,
     max_thread_count: usize,
     thread_count: usize,
     sampled_at: Duration,
@@ -59,10 +58,6 @@ impl OffloadPolicy {
         now >= self.sampled_at + SAMPLE_INTERVAL
     }
 
-    pub fn set_peer_count(&mut self, peer_count: usize) {
-        self.peer_count = peer_count;
-    }
-
     /// Returns the number of link threads. `node_cpu_time` is the total of the node's thread, and
     /// `worker_time` is that of the last link thread since the previous sample.
     pub fn record_sample(
@@ -70,6 +65,7 @@ impl OffloadPolicy {
         now: Duration,
         node_cpu_time: Duration,
         worker_time: Duration,
+        peer_count: usize,
     ) -> usize {
         let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
         let node_time = node_cpu_time - std::mem::replace(&mut self.node_cpu_time, node_cpu_time);
@@ -78,7 +74,7 @@ impl OffloadPolicy {
         self.smoothed_load += (load - self.smoothed_load) * SMOOTHING_FACTOR;
         self.smoothed_combined_load +=
             (combined_load - self.smoothed_combined_load) * SMOOTHING_FACTOR;
-        let threshold = self.compute_threshold();
+        let threshold = self.compute_threshold(peer_count);
         let is_busy = load >= threshold;
         let is_quiet = self.smoothed_combined_load < threshold * RETURN_FACTOR;
         self.busy_count = u32::from(is_busy) * self.busy_count.saturating_add(1);
@@ -94,8 +90,8 @@ impl OffloadPolicy {
         self.thread_count
     }
 
-    fn compute_threshold(&self) -> f64 {
-        let default_percent = match self.peer_count >= LARGE_PEER_COUNT {
+    fn compute_threshold(&self, peer_count: usize) -> f64 {
+        let default_percent = match peer_count >= LARGE_PEER_COUNT {
             true => LARGE_CLUSTER_PERCENT,
             false => DEFAULT_PERCENT,
         };
@@ -106,7 +102,6 @@ impl OffloadPolicy {
     fn from_limits(configured_percent: Option<u8>, total_thread_count: usize) -> Self {
         Self {
             configured_percent,
-            peer_count: 0,
             max_thread_count: (total_thread_count - 1).min(GROUP_COUNT),
             thread_count: 0,
             sampled_at: Duration::ZERO,
@@ -131,11 +126,25 @@ mod tests {
 
     /// Returns the number of link threads after `sample_count` samples with these percentages.
     fn record_samples(policy: &mut OffloadPolicy, sample_count: u32, percents: [u32; 2]) -> usize {
+        record_samples_with_peers(policy, sample_count, percents, 2)
+    }
+
+    fn record_samples_with_peers(
+        policy: &mut OffloadPolicy,
+        sample_count: u32,
+        percents: [u32; 2],
+        peer_count: usize,
+    ) -> usize {
         let [node_time, worker_time] = percents.map(|percent| SAMPLE_INTERVAL * percent / 100);
         for _ in 0..sample_count {
             let now = policy.sampled_at + SAMPLE_INTERVAL;
             assert!(policy.is_sample_due(now));
-            policy.record_sample(now, policy.node_cpu_time + node_time, worker_time);
+            policy.record_sample(
+                now,
+                policy.node_cpu_time + node_time,
+                worker_time,
+                peer_count,
+            );
         }
         policy.thread_count
     }
@@ -182,8 +191,8 @@ mod tests {
             [(None, 2, 0), (None, 29, 2), (Some(70), 29, 0)]
         {
             let mut policy = OffloadPolicy::from_limits(configured_percent, 8);
-            policy.set_peer_count(peer_count);
-            assert_eq!(record_samples(&mut policy, 50, [55, 0]), expected_count);
+            let thread_count = record_samples_with_peers(&mut policy, 50, [55, 0], peer_count);
+            assert_eq!(thread_count, expected_count);
         }
     }
 

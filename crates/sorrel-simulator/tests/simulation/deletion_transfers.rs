@@ -144,6 +144,43 @@ fn new_device_of_a_silent_adder_reads_nothing_until_a_member_has_its_deletions()
     wake_and_converge(&mut simulation);
 }
 
+/// The adder gets the deletion through repair. The latencies move that answer across the steps of the addition.
+#[test]
+fn new_device_reads_no_blob_whose_deletion_reaches_its_adder_during_the_addition() {
+    let mut informed_count = 0;
+    for latency_ms in (0..3000).step_by(150) {
+        let mut simulation = Simulation::from_seed(11);
+        let [phone, tablet, desktop, laptop] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, laptop, 2);
+        simulation.run_until_converged();
+        simulation.set_presences(&[phone, laptop], Presence::Asleep);
+        simulation.delete_blobs(tablet, &blobs[..1]);
+        evict_copies(&mut simulation, laptop);
+        for (device, latency_ms) in [(phone, 500), (tablet, latency_ms), (desktop, latency_ms)] {
+            let link = LinkProperties {
+                latency: SECOND * latency_ms / 1000,
+                ..LinkProperties::default()
+            };
+            simulation.set_link(device, link);
+        }
+        simulation.set_presences(&[phone, tablet, desktop], Presence::Online);
+        let new_device = interrupt_addition(&mut simulation, phone);
+        simulation.set_presences(&[tablet, desktop], Presence::Asleep);
+        if simulation.list_shown_blobs(phone).contains(&blobs[0]) {
+            continue;
+        }
+        informed_count += 1;
+
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(MINUTE);
+
+        let read_blobs = simulation.list_read_blobs(new_device);
+        assert!(!read_blobs.contains(&blobs[0]), "latency_ms={latency_ms}");
+        wake_and_converge(&mut simulation);
+    }
+    assert!(informed_count > 0);
+}
+
 /// The adder's last status can overtake the deletion, which the new device cannot check without the heads.
 #[test]
 fn new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_quarantine() {
