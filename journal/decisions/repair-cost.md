@@ -16,6 +16,17 @@
 | The same, with all summaries in every heartbeat | A restart that missed nothing sent 18 KB, and failed its test's limit of 8. They are now sent only after a change. |
 | Pull fewer shards per second | Not built: a dropped write would wait a minute with 2,048 shards. |
 
+**Why 30 nodes still ran 4,400 pulls a second without a fault.** A summary matches only if the peer had applied a prefix of this node's order. Writes from several coordinators reach the replicas in different orders, and that test has one.
+With 500 writes a second and links of 10 ms, this share of the possible pulls (one per shard, peer and second) ran, and none repaired a cell. About 0.05 is the start.
+
+| Coordinators | Writes per shard within one link delay | Share |
+|---|---|---|
+| 1 | 5 | 0.05 |
+| 3 | 0.08, 0.3, 0.6, 1.25, 2.5, 5 | 0.06, 0.17, 0.38, 0.74, 0.95, 0.97 |
+
+So the rate has a limit of six pulls per shard and second, whatever the load. Matching subsets of the newest changes, or waiting for further heartbeats, would lower it. Neither was built: the first changes the proof
+on which tombstones expire, and the second delays every real repair.
+
 ## Catch-up
 
 | Option | Result |

@@ -122,9 +122,7 @@ def restart_lost_node_after_eviction(root, has_trigger):
     return cluster, session, previous_count
 
 
-@pytest.mark.known_issue("20.160")
-def test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement(root, has_trigger, timeout_s):
-    cluster, session, previous_count = restart_lost_node_after_eviction(root, has_trigger)
+def assert_mailbox_is_not_refilled(cluster, session, previous_count, timeout_s):
     time.sleep(10)
     cluster.wait_until_healthy()
 
@@ -132,12 +130,16 @@ def test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement(root, has_
     assert session.wait_for_event("sent", timeout_s, key=session.send_blob(os.urandom(MIB)))
 
 
+def test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement(root, has_trigger, timeout_s):
+    assert_mailbox_is_not_refilled(*restart_lost_node_after_eviction(root, has_trigger), timeout_s)
+
+
 def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, timeout_s):
     assert_mailbox_is_evicted(*restart_lost_node_after_eviction(root, has_trigger), timeout_s)
 
 
-def test_mailbox_that_a_restored_node_refills_is_evicted_again(root, has_trigger, timeout_s):
-    """The trigger is the restore of a backup from before the eviction."""
+def restart_restored_node_after_eviction(root, has_trigger):
+    """The same for a node that stays a replica. The trigger is a backup from before the eviction."""
     cluster, tablet, session, last_key = fill_mailboxes(root, "abc")
     data_directory, backup_directory = cluster.get_data_directory("node-2"), root / "backup"
     cluster.stop_processes("node-2", signal_number=signal.SIGTERM)
@@ -151,7 +153,18 @@ def test_mailbox_that_a_restored_node_refills_is_evicted_again(root, has_trigger
         shutil.rmtree(data_directory)
         shutil.copytree(backup_directory, data_directory)
     cluster.start_processes("node-2")
-    assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s)
+    return cluster, session, previous_count
+
+
+@pytest.mark.known_issue("20.160")
+def test_restored_node_does_not_refill_a_mailbox(root, has_trigger, timeout_s):
+    assert_mailbox_is_not_refilled(
+        *restart_restored_node_after_eviction(root, has_trigger), timeout_s
+    )
+
+
+def test_mailbox_that_a_restored_node_refills_is_evicted_again(root, has_trigger, timeout_s):
+    assert_mailbox_is_evicted(*restart_restored_node_after_eviction(root, has_trigger), timeout_s)
 
 
 @pytest.mark.parametrize("misses_upgrade", [False, True])

@@ -8,8 +8,8 @@
 //! [pulled it](super::handoffs). It does not always offer, because after a long absence its copy has
 //! cells whose tombstones have expired.
 //!
-//! For the same reason the offer is *conditional* if so few epochs have passed that one of the replicas
-//! must have a [record](super::loss_records) of any loss. Only a replica with a record then pulls.
+//! For the same reason the offer is *conditional* if the map has numbered no loss in the shard since. Only
+//! a replica with its own [record](super::loss_records) of a possible loss then pulls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use sorrel_wire::frame::NodeId;
 use super::context::Context;
 use super::loss_records::{load_possible_losses, record_possible_losses};
 use super::metadata::{load_value, save_value};
-use crate::map::{ClusterMap, Epoch, Incarnation, ShardEntry};
+use crate::map::{ClusterMap, Epoch, Incarnation};
 use crate::message::{PeerMessage, RequestId, ShardOffer, SyncAnswer, SyncResponse};
 
 const RETAINED_KEY: &str = "relay/retained";
@@ -47,8 +47,8 @@ pub(super) struct RetainedShard {
 }
 
 struct ConditionalShard {
-    /// The last epoch in which this node knew itself as a source.
-    source_epoch: Epoch,
+    /// The shard's loss number when this node last knew itself as a source.
+    loss_number: u32,
     /// The end of [`COPY_DELAY`], once this node has been the target of a move.
     copy_deadline: Option<Duration>,
 }
@@ -108,7 +108,7 @@ impl Retention {
                 self.shards.entry(shard).or_default();
                 if previous.joining.is_empty() && context.is_registered() {
                     let conditional = ConditionalShard {
-                        source_epoch: previous.epoch,
+                        loss_number: previous.get_loss_number(),
                         copy_deadline: None,
                     };
                     self.conditional_shards.insert(shard, conditional);
@@ -124,12 +124,10 @@ impl Retention {
                 retained.must_offer |= retained.invalidated_ids.len() >= entry.get_quorum_size()
                     || retained.invalidated_ids.contains(&own_id)
                     || !is_same_group;
-                let max_epoch_count = retained.get_max_epoch_count(entry, own_id);
-                let is_recent = (self.conditional_shards.get(&shard)).is_some_and(|conditional| {
-                    entry.epoch.0 <= conditional.source_epoch.0 + max_epoch_count
-                });
+                let has_no_loss = (self.conditional_shards.get(&shard))
+                    .is_some_and(|conditional| conditional.loss_number == entry.get_loss_number());
                 let is_conditional =
-                    is_recent && is_same_group && !possible_losses.contains(&shard);
+                    has_no_loss && is_same_group && !possible_losses.contains(&shard);
                 if !is_conditional && self.conditional_shards.remove(&shard).is_some() {
                     self.offers.retain(|(other, _), _| *other != shard);
                 }
@@ -241,21 +239,6 @@ impl Retention {
             save_value(&mut context.store, RETAINED_KEY, &self.shards)?;
         }
         Ok(())
-    }
-}
-
-impl RetainedShard {
-    /// Returns how many epochs may pass before every replica that has recorded a loss can be gone.
-    /// Each replacement and each new incarnation takes one.
-    fn get_max_epoch_count(&self, entry: &ShardEntry, own_id: NodeId) -> u64 {
-        if self.invalidated_ids.contains(&own_id) {
-            // Those of this node itself. No join has waited for it, so one damaged cell is a loss.
-            2
-        } else {
-            // After this node's replacement, a loss takes a majority of the disks. Then as many
-            // replicas must lose their records.
-            2 * entry.get_quorum_size() as u64
-        }
     }
 }
 

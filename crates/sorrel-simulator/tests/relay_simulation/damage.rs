@@ -433,11 +433,32 @@ fn replace_lost_node(cluster: &mut Cluster, node_id: NodeId) -> TestResult {
     })
 }
 
+/// Erases the disks of the three replicas one at a time, and with them their records of possible losses.
+fn replace_all_disks(cluster: &mut Cluster) -> TestResult {
+    for node_id in [A, B, NodeId(3)] {
+        cluster.wipe_disk(node_id);
+        cluster.start_node(node_id);
+        cluster.run_for(15 * SECOND)?;
+        assert_eq!(cluster.get_status(node_id).voting_shard_count, 1);
+    }
+    Ok(())
+}
+
 #[test]
 fn lost_node_that_returns_brings_back_no_removed_cell() -> TestResult {
+    assert_no_cell_returns(|_| Ok(()))
+}
+
+#[test]
+fn lost_node_that_returns_after_disk_replacements_brings_back_no_removed_cell() -> TestResult {
+    assert_no_cell_returns(replace_all_disks)
+}
+
+fn assert_no_cell_returns(change_replicas: fn(&mut Cluster) -> TestResult) -> TestResult {
     let (mut cluster, _) = stop_one_of_two_holders()?;
     cluster.start_node(B);
     replace_lost_node(&mut cluster, C)?;
+    change_replicas(&mut cluster)?;
     cluster.drain_mailbox(A, MAILBOX)?;
     cluster.wait_until("the tombstones expire", |cluster| {
         [A, B, NodeId(3)].into_iter().all(|node_id| {
@@ -454,12 +475,22 @@ fn lost_node_that_returns_brings_back_no_removed_cell() -> TestResult {
 
 #[test]
 fn lost_node_that_returns_restores_a_cell_whose_other_copy_was_damaged() -> TestResult {
+    assert_damaged_cell_returns(|_| Ok(()))
+}
+
+#[test]
+fn lost_node_that_returns_after_disk_replacements_restores_a_damaged_cell() -> TestResult {
+    assert_damaged_cell_returns(replace_all_disks)
+}
+
+fn assert_damaged_cell_returns(change_replicas: fn(&mut Cluster) -> TestResult) -> TestResult {
     let (mut cluster, expected) = stop_one_of_two_holders()?;
     let (disk, name, _) = find_largest_run(&mut cluster, A);
     disk.flip_bit(&name, 10_000);
     cluster.start_node(B);
     replace_lost_node(&mut cluster, C)?;
     assert_eq!(cluster.get_status(A).cell_count, 19);
+    change_replicas(&mut cluster)?;
     cluster.start_node(C);
     cluster.run_for(30 * SECOND)?;
     assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
