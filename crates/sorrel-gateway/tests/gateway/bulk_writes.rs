@@ -85,9 +85,8 @@ async fn takes_the_longer_ticks_of_a_loaded_node_for_no_queue() {
     assert!(answered_count > 8_000, "answered_count={answered_count}");
 }
 
-#[tokio::test]
-async fn concurrent_uploads_finish_one_after_another_without_a_failed_write() {
-    const WRITE_COUNT: u64 = 3_000;
+/// Runs 25 uploads of `write_count` writes each, and returns their durations in ascending order.
+async fn run_concurrent_uploads(write_count: u64) -> Vec<Duration> {
     let mut harness = VirtualRouter::start(&[0]).await;
     (harness.service_time, harness.bytes_per_s) = (SERVICE_TIME, 25e6);
     // Each with its sent and answered writes.
@@ -98,17 +97,32 @@ async fn concurrent_uploads_finish_one_after_another_without_a_failed_write() {
             *answered_count += harness.take_frames(*id).len() as u64;
             // As in TCP's slow start, up to 3 MiB.
             let max_open_count = (*answered_count + 1).min(48);
-            while *sent_count < WRITE_COUNT.min(*answered_count + max_open_count) {
+            while *sent_count < write_count.min(*answered_count + max_open_count) {
                 *sent_count += 1;
                 harness.send(*id, *sent_count, create_write(0, UPLOAD_WRITE_BYTES));
             }
-            durations.extend((*answered_count == WRITE_COUNT).then(|| harness.now - started_at));
-            *answered_count < WRITE_COUNT
+            durations.extend((*answered_count == write_count).then(|| harness.now - started_at));
+            *answered_count < write_count
         });
         harness.run_ticks(1);
     }
 
     assert_eq!(harness.get_metric("failed_writes_total"), 0);
+    durations
+}
+
+#[tokio::test]
+async fn concurrent_uploads_finish_one_after_another_without_a_failed_write() {
+    let durations = run_concurrent_uploads(3_000).await;
+
     let [first, tenth, last] = [0, 9, 24].map(|index| durations[index]);
     assert!(first < last / 6 && tenth < last * 5 / 6, "{durations:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 32.10")]
+async fn concurrent_uploads_of_4_mib_finish_one_after_another() {
+    let durations = run_concurrent_uploads(64).await;
+
+    assert!(durations[9] < durations[24] * 5 / 6, "known issue 32.10");
 }

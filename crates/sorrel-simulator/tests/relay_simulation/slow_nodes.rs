@@ -63,6 +63,18 @@ fn measure_p99(cluster: &mut Cluster, duration: Duration) -> Result<Duration, Vi
 }
 
 #[test]
+#[should_panic(expected = "known issue 32.10")]
+fn first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one() {
+    for seed in 0..4 {
+        let [dead_p99, _] = measure_fault(seed, |cluster| cluster.kill_node(C)).unwrap();
+        let [slow_p99, _] =
+            measure_fault(seed, |cluster| cluster.slow_down_cpu(C, 4 * SLOWDOWN)).unwrap();
+
+        assert!(slow_p99 <= 2 * dead_p99, "known issue 32.10");
+    }
+}
+
+#[test]
 fn node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one() -> TestResult {
     for seed in 0..2 {
         let [_, dead_p99] = measure_fault(seed, |cluster| cluster.kill_node(C))?;
