@@ -1,12 +1,10 @@
 """The notes app with many edits of one note, and with long names."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, decode_blobs
 from harness.notes import get_notes_directory, sync_notes, write_note
 
 
-@pytest.mark.known_issue("31.8")
 def test_small_edits_of_one_note_give_small_blobs(root, has_trigger):
     """The control spreads the edits over as many notes."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
@@ -17,7 +15,6 @@ def test_small_edits_of_one_note_give_small_blobs(root, has_trigger):
     assert len(decode_blobs(laptop.receive_synced_inbox())[-1]) <= 800
 
 
-@pytest.mark.known_issue("31.8")
 def test_conflict_copy_of_a_long_name_keeps_its_directory_and_extension(root, has_trigger):
     """Each character has three bytes. In the control, the label still fits the name."""
     devices = create_group(Cluster(root).start_all(), "phone laptop")

@@ -117,15 +117,23 @@ impl NotePath {
 
     /// Returns where the losing version `id` is kept. Every device computes the same path.
     pub fn build_conflict_path(&self, id: ChangeId) -> Self {
-        let label = format!("conflict-{}", &blake3::Hash::from_bytes(id).to_hex()[..12]);
-        let path = match self.0.rsplit_once('.') {
-            Some((stem, extension)) if !extension.contains('/') => {
-                format!("{stem}.{label}.{extension}")
-            }
-            _ => format!("{}.{label}", self.0),
-        };
-        // The label alone is used if the path would be too long.
-        Self::try_from(path).unwrap_or(Self(label))
+        let label = Self::from_conflict_id(id);
+        let (directory, name) = self
+            .0
+            .split_at(self.0.rfind('/').map_or(0, |index| index + 1));
+        let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
+        let suffix = format!(".{}{extension}", label.0);
+        let max_name_bytes = MAX_NAME_BYTES.min(MAX_PATH_BYTES - directory.len());
+        let stem = &stem[..stem.floor_char_boundary(max_name_bytes.saturating_sub(suffix.len()))];
+        Self::try_from(format!("{directory}{stem}{suffix}")).unwrap_or(label)
+    }
+
+    /// Returns the path of a conflict copy for which no character of the name fits. Release 0.4.0 has used it unless all did.
+    pub fn from_conflict_id(id: ChangeId) -> Self {
+        Self(format!(
+            "conflict-{}",
+            &blake3::Hash::from_bytes(id).to_hex()[..12]
+        ))
     }
 }
 
@@ -168,7 +176,11 @@ mod tests {
         for (path, expected) in [
             ("a/todo.md", "a/todo.conflict-000000000000.md"),
             ("v1.2/todo", "v1.2/todo.conflict-000000000000"),
-            (&"x".repeat(MAX_NAME_BYTES), "conflict-000000000000"),
+            (
+                &format!("a/{}.md", "é".repeat(126)),
+                &format!("a/{}.conflict-000000000000.md", "é".repeat(115)),
+            ),
+            (&format!("x.{}", "y".repeat(250)), "conflict-000000000000"),
         ] {
             let path = NotePath::try_from(path.to_owned()).unwrap();
             assert_eq!(path.build_conflict_path([0; 32]).as_str(), expected);

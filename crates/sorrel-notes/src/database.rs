@@ -10,11 +10,13 @@ use crate::change::{Blob, Change, ChangeId, ContentHash, NotePath, hash_content,
 
 /// Most replaced versions that a new change names: 32 KiB.
 const MAX_REPLACED_COUNT: u32 = 1024;
-/// The same for a head that is sent to a group that may have none of its history: 4 MiB.
+/// How many of them an earlier own change may have named too, for a recipient that has lost or deferred that one.
+const REPEATED_REPLACED_COUNT: u32 = 16;
+/// The most for a head that is sent to a group that may have none of its history: 4 MiB.
 const MAX_RESENT_REPLACED_COUNT: u32 = 131_072;
 
 /// The entry at index `n` upgrades the schema from version `n`.
-const MIGRATIONS: [&str; 4] = [SCHEMA_V1, SCHEMA_V2, SCHEMA_V3, SCHEMA_V4];
+const MIGRATIONS: [&str; 5] = [SCHEMA_V1, SCHEMA_V2, SCHEMA_V3, SCHEMA_V4, SCHEMA_V5];
 const SCHEMA_V1: &str = "
     -- Every known change. `encoded` is NULL once another change names it as a parent.
     CREATE TABLE IF NOT EXISTS changes (
@@ -53,6 +55,10 @@ const SCHEMA_V4: &str = "
         path TEXT PRIMARY KEY, content_hash BLOB, nonce BLOB NOT NULL
     ) STRICT;
 ";
+const SCHEMA_V5: &str = "
+    -- A queued or sent own change names this version as replaced.
+    ALTER TABLE changes ADD COLUMN is_named INTEGER NOT NULL DEFAULT 0;
+";
 
 /// What a file held when it was last read or written.
 #[derive(Default)]
@@ -79,17 +85,6 @@ impl FileState {
 pub struct Head {
     pub id: ChangeId,
     pub content: Option<Vec<u8>>,
-}
-
-impl Head {
-    /// Returns the change that keeps this version of `path` as a note of its own.
-    pub fn build_conflict_copy(&self, path: &NotePath) -> Change {
-        Change {
-            path: path.build_conflict_path(self.id),
-            parents: Vec::new(),
-            content: self.content.clone(),
-        }
-    }
 }
 
 /// An edit wins over a deletion, and the lowest ID among edits, so every device selects the same.
@@ -190,11 +185,21 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
-    /// Queues a conflict copy, unless it is known: a deleted copy must not return.
-    pub fn insert_conflict_copy(&self, change: &Change) -> Result<()> {
+    /// Queues the version `head` of `path` as a note of its own, and returns its path. It queues no copy that is
+    /// known, also under the path of an earlier release: a deleted copy must not return.
+    pub fn insert_conflict_copy(&self, path: &NotePath, head: &Head) -> Result<NotePath> {
+        let mut copy = Change {
+            path: NotePath::from_conflict_id(head.id),
+            parents: Vec::new(),
+            content: head.content.clone(),
+        };
+        if !self.has_change(&copy)? {
+            copy.path = path.build_conflict_path(head.id);
+        }
         let transaction = self.0.unchecked_transaction()?;
-        self.insert_change(change, true)?;
-        Ok(transaction.commit()?)
+        self.insert_change(&copy, true)?;
+        transaction.commit()?;
+        Ok(copy.path)
     }
 
     /// Saves `cursor` in the same transaction, if the changes are from the inbox.
@@ -211,9 +216,10 @@ impl Database {
         {
             let id = self.insert_change(&change, false)?;
             self.mark_replaced(&change.path, &replaced_ids)?;
-            if cursor.is_some() {
-                // A peer has sent the same change to the group.
-                self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
+            // A peer has sent the same change to the group, possibly with other replaced versions.
+            if cursor.is_some() && self.0.execute("DELETE FROM unsent WHERE id = ?", [id])? > 0 {
+                let statement = "UPDATE changes SET is_named = 0 WHERE path = ?";
+                self.0.execute(statement, [change.path.as_str()])?;
             }
         }
         if let Some(cursor) = cursor {
@@ -303,7 +309,11 @@ impl Database {
         let mut heads = statement.query([])?;
         while let Some(row) = heads.next()? {
             let change = Change::decode(row.get_ref(0)?.as_blob()?)?;
-            self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
+            self.queue_change(
+                &change,
+                MAX_RESENT_REPLACED_COUNT,
+                MAX_RESENT_REPLACED_COUNT,
+            )?;
         }
         self.0.execute("DELETE FROM own_blobs", [])?;
         self.save_cursor(cursor)?;
@@ -369,10 +379,10 @@ impl Database {
     fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
         let (path, encoded) = (change.path.as_str(), change.encode()?);
         let id = change.compute_id()?;
-        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?)";
+        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?, 0)";
         let is_new = self.0.execute(insert, params![path, id, encoded])? > 0;
         if is_new && is_local {
-            self.queue_change(change, MAX_REPLACED_COUNT)?;
+            self.queue_change(change, MAX_REPLACED_COUNT, REPEATED_REPLACED_COUNT)?;
         }
         if let Some(content_hash) = hash_content(change.content.as_deref()) {
             let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?)";
@@ -385,7 +395,7 @@ impl Database {
     /// A version that has not arrived gets a row too, so that it never becomes a head.
     fn mark_replaced(&self, path: &NotePath, ids: &[ChangeId]) -> Result<()> {
         let mut statement = self.0.prepare_cached(
-            "INSERT INTO changes VALUES (?, ?, NULL)
+            "INSERT INTO changes VALUES (?, ?, NULL, 0)
              ON CONFLICT DO UPDATE SET encoded = NULL WHERE encoded NOT NULL",
         )?;
         for id in ids.iter().filter(|id| !is_nonce(id)) {
@@ -394,16 +404,24 @@ impl Database {
         Ok(())
     }
 
-    /// Queues the head `change` with the last `replaced_count` replaced versions of its note.
-    fn queue_change(&self, change: &Change, replaced_count: u32) -> Result<()> {
+    /// Queues the head `change` with the last `max_count` replaced versions of its note. Blobs arrive in their
+    /// sender's order, so beyond the last `repeated_count` it omits those that an earlier change has named.
+    fn queue_change(&self, change: &Change, max_count: u32, repeated_count: u32) -> Result<()> {
+        let path = change.path.as_str();
         let mut statement = self.0.prepare_cached(
-            "SELECT id FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
+            "SELECT id, is_named FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
         )?;
-        let rows = statement.query_map(params![change.path.as_str(), replaced_count], |row| {
-            row.get(0)
-        })?;
-        let mut replaced_ids: Vec<ChangeId> = rows.collect::<Result<_, _>>()?;
+        let rows = statement.query_map(params![path, max_count], |row| row.try_into())?;
+        let mut replaced_ids = Vec::new();
+        for (index, row) in (0..).zip(rows) {
+            let (id, is_named): (ChangeId, bool) = row?;
+            replaced_ids.extend((!is_named || index < repeated_count).then_some(id));
+        }
         replaced_ids.reverse();
+        self.0.execute(
+            "UPDATE changes SET is_named = 1 WHERE path = ? AND encoded IS NULL AND NOT is_named",
+            [path],
+        )?;
         let values = params![change.compute_id()?, Blob::encode(change, &replaced_ids)?];
         self.0
             .execute("REPLACE INTO unsent VALUES (?, ?)", values)?;
@@ -421,6 +439,24 @@ mod tests {
     use sorrel_fixtures::{read_files, write_files};
 
     use super::*;
+
+    #[test]
+    fn keeps_the_path_of_a_conflict_copy_that_an_earlier_release_has_made() {
+        let database = Database::open(Path::new(":memory:")).unwrap();
+        let path = NotePath::try_from("x".repeat(250)).unwrap();
+        let (id, content) = ([1; 32], Some(b"text".to_vec()));
+        let copy = Change {
+            path: NotePath::from_conflict_id(id),
+            parents: Vec::new(),
+            content: content.clone(),
+        };
+        database.insert_local_change(&copy, None).unwrap();
+
+        let copy_path = database.insert_conflict_copy(&path, &Head { id, content });
+
+        assert_eq!(copy_path.unwrap().as_str(), copy.path.as_str());
+        assert_eq!(database.list_unsent_ids().unwrap().len(), 1);
+    }
 
     #[test]
     fn opens_backup_that_was_copied_over_the_files_of_a_killed_process() {

@@ -318,12 +318,11 @@ impl Notebook {
             };
             let is_file_version = hash_content(Some(content)) == state.content_hash;
             if is_file_version && difference.is_older_than(state) {
-                let copy = head.build_conflict_copy(path);
-                self.database.insert_conflict_copy(&copy)?;
+                let copy_path = self.database.insert_conflict_copy(path, head)?;
                 crate::print_diagnostic(format_args!(
                     "{:?} is an older version; the newer one is kept as {:?}",
                     path.as_str(),
-                    copy.path.as_str()
+                    copy_path.as_str()
                 ));
             }
             self.directory.write_to_trash(path, content)?;

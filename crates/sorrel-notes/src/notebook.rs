@@ -49,9 +49,7 @@ impl Notebook {
             // Each loser is durable as a note of its own before its file is replaced.
             for head in &heads {
                 if head.content.is_some() && head.content.as_deref() != winner {
-                    let copy = head.build_conflict_copy(&path);
-                    self.database.insert_conflict_copy(&copy)?;
-                    written_paths.insert(copy.path);
+                    written_paths.insert(self.database.insert_conflict_copy(&path, head)?);
                 }
             }
             match winner {
