@@ -12,6 +12,6 @@
 
 **Cost.** One more download of the mailbox for each sync that the app requests, and otherwise at most every 5 minutes.
 
-**Limit.** The pass reads the oldest undrained mailbox. An acknowledgment in a later epoch stays behind it.
+**Limit.** Until the fix of [48.1](bug-48.1-portions-behind-a-gap.md), the pass read only the oldest undrained mailbox.
 
 **Test.** `prunes_after_an_acknowledgment_that_follows_blobs_without_room`, and `test_sender_that_has_filled_its_disk_can_prune_after_a_reply`. The random schedules have such disks.

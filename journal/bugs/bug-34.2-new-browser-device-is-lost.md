@@ -19,6 +19,8 @@
 
 **Residual.** The 60 s cover Linux's defaults, and a page cannot observe the writeback. The first version of the mirror caused [53.5](bug-53.5-mirror-keeps-deleted-blobs.md) and [53.8](bug-53.8-power-loss-changes-a-new-browser-id.md).
 
+**Attempt at the residual.** Only a permanent mirror is independent of the writeback. Commit 6ecebcbc kept it, and passed the test below. With 50 MiB stored, 300 sends then took 1.8 and 2.0 s instead of 0.9 and 1.1 s, `open` took 1.5 and 2.2 s instead of 0.7 and 0.8 s, and deleted blobs would stay in IndexedDB until each next opening. So it was reverted. `test_queued_blob_survives_a_power_loss_before_a_late_writeback` is an expected failure.
+
 **Test.** `test_browser_power_loss.py`. `reports lost storage` now ages its device first, since a young one recovers from the loss of its files.
 
 ## Erasure

@@ -1,6 +1,6 @@
 # 48.1 A backlog above the free space stalls behind evicted blobs or a roster change
 
-Open. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
+Fixed, except behind lost blobs and in a browser. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
 
 **Found by** the model that fixed that bug, from its design.
 
@@ -11,6 +11,12 @@ Open. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
 A second model showed another case, as 49.8. A pass reads only the oldest undrained mailbox, so after a roster change it misses the acknowledgments that would let it prune a portion (the limit of 20.333). That stalls even a pair whose phone was replaced.
 A browser states no free space, so there only `maxDatabaseBytes` causes portions.
 
-**Attempt.** None was built. A pass knows the lowest record of each stream in the mailbox, so it could request the range below that without a drain. It must then store no orphan, and the request must not count toward a loss report.
+**Fix of the gap.** A pass knows the lowest skipped record of each stream. It asks one member per pass for the records below it, and until they arrive it stores only the first message behind them. A new device defers such a gap at the next pass, if it is pruned history.
 
-**Test.** `portions::receives_a_backlog_that_follows_evicted_blobs` and `receives_a_backlog_whose_author_was_replaced`, expected failures.
+**Fix of the roster change.** A pass continues through the mailboxes of all later epochs, with one order for all. No token there replaces the checkpoint of the undrained one. Its polls also acknowledge the streams of third devices, which makes a member answer with a full status. So the device prunes on each member's own word, also if the author sleeps or has left.
+
+**Cost.** A pass downloads all undrained mailboxes. A gap costs up to two more passes. A member that hears from the device in the new epoch releases nothing from the old mailbox. A member of 0.4.0 answers no such poll in full.
+
+**Still open.** A gap that no member can fill needs a loss report, and so a drain: its records may be inside a skipped transfer. A browser states no free space, and its reserve is too small for an estimate.
+
+**Tests.** `portions::*`, and the profile `sized-disks`. `receives_a_backlog_that_follows_lost_blobs` is an expected failure.

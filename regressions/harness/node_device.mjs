@@ -11,7 +11,7 @@ const SYNC_TIMEOUT_MS = 240_000;
 const textOptions = ["dir", "relay", "name", "timeout", "after", "through"].map((name) => [name, { type: "string" }]);
 const options = { ...Object.fromEntries(textOptions), json: { type: "boolean" } };
 const { values, positionals } = parseArgs({ options, allowPositionals: true });
-const [entryUrl, command] = positionals;
+const [entryUrl, command, ...ids] = positionals;
 const { Client } = await import(entryUrl);
 
 const printJson = (value) => console.log(JSON.stringify(value));
@@ -54,6 +54,11 @@ const COMMANDS = {
     } finally {
       await printInbox(client);
     }
+  },
+  async delete(client) {
+    await client.deleteBlobs(ids);
+    await client.setOnline(true);
+    await client.waitUntilDeleted({ timeLimitMs: SYNC_TIMEOUT_MS });
   },
   prune: async (client) => console.log(`pruned record_count=${await client.prune(values.through)}`),
   async run(client) {

@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 from harness.cluster import Cluster
 from harness.deletions import send_blob
-from harness.devices import create_group, decode_blobs, parse_events, sync_devices
+from harness.devices import create_group, decode_blobs, parse_events, select_events, sync_devices
 from harness.isolation import fill_volume, mount_volume
+from harness.npm_package import start_pair
 from harness.processes import MIB, require
 
 MAX_DATABASE_BYTES = 4 * MIB
@@ -160,3 +161,36 @@ def test_blob_that_reuses_free_pages_leaves_room_for_its_checkpoint(root, has_tr
 
     results = [phone.run_command("prune", check=False), phone.run_command("send", check=False)]
     assert [result.returncode for result in results] == [0, 0], results[-1].stderr
+
+
+def test_first_write_of_a_process_deletes_on_a_disk_without_a_free_block(
+    root, has_trigger, platform
+):
+    """Bug 73.4."""
+    mount_volume(root / "volume", "256M")
+    phone, laptop = start_pair(root, "volume/phone laptop", platform)
+    blob_ids = [send_blob(laptop, os.urandom(4 * MIB), "--retain") for _ in range(5)]
+    sync_devices([laptop, phone], 2)
+    phone.receive_synced_inbox()
+    fill_volume(root / "volume", 0 if has_trigger else 128 * MIB)
+
+    result = phone.run_command("delete", "--timeout=240s", *blob_ids, check=False)
+
+    assert result.returncode == 0, result.stderr
+
+
+def test_waiting_replacement_is_deleted_on_a_full_disk(root, has_trigger):
+    """Bug 73.1. The other blobs give the phone a reserve."""
+    mount_volume(root / "volume", "256M")
+    laptop, phone = create_group(Cluster(root).start_all(), "laptop volume/phone")
+    for _ in range(5):
+        send_blob(phone, os.urandom(4 * MIB), "--retain")
+    old_id = send_blob(phone, os.urandom(900_000), "--retain")
+    send_blob(phone, b"version 2", "--retain", "--replaces", old_id)
+    sync_devices([laptop, phone], 2)
+    fill_volume(root / "volume", 0 if has_trigger else 128 * MIB)
+
+    result = phone.run_command("delete", "--timeout=240s", check=False)
+
+    assert result.returncode == 0, result.stderr
+    assert select_events(laptop.receive_synced_inbox(), "deletion")

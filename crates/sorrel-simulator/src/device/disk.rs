@@ -70,10 +70,14 @@ impl DiskState {
         let DiskSpace::Limited(max_bytes) = self.space else {
             return Ok(None);
         };
-        let entries = self.storage.scan(&[], &[u8::MAX], usize::MAX)?;
-        let sizes = (entries.iter()).map(|(key, value)| key.len() + value.len() + ENTRY_BYTES);
-        Ok(Some((max_bytes, sizes.sum::<usize>() as u64)))
+        Ok(Some((max_bytes, count_used_bytes(&mut self.storage)?)))
     }
+}
+
+fn count_used_bytes(storage: &mut MemoryStorage) -> Result<u64, StorageError> {
+    let entries = storage.scan(&[], &[u8::MAX], usize::MAX)?;
+    let sizes = (entries.iter()).map(|(key, value)| key.len() + value.len() + ENTRY_BYTES);
+    Ok(sizes.sum::<usize>() as u64)
 }
 
 impl Disk {
@@ -107,6 +111,14 @@ impl Disk {
 
     pub fn set_space(&self, space: DiskSpace) {
         self.0.borrow_mut().space = space;
+    }
+
+    pub fn is_limited(&self) -> bool {
+        matches!(self.0.borrow().space, DiskSpace::Limited(_))
+    }
+
+    pub fn count_used_bytes(&self) -> u64 {
+        (self.read_committed(count_used_bytes)).expect("a `MemoryStorage` never fails")
     }
 
     pub fn set_fault(&self, fault: Option<StorageFault>) {

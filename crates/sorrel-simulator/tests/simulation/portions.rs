@@ -1,11 +1,11 @@
 //! A backlog that exceeds the free space of its device.
 
 use sorrel_simulator::device::{
-    BlobId, DAY, DeviceHandle, DiskSpace, MINUTE, Presence, Simulation,
+    BlobId, DAY, DeviceHandle, DiskSpace, MINUTE, Presence, ShardLoss, Simulation,
 };
 use sorrel_sync::SyncState;
 
-use super::{send_until_sent, wait_until_sent};
+use super::{evict_copies, send_until_sent, wait_until_sent, wake_and_converge};
 
 const DISK_BYTES: u64 = 1 << 20;
 
@@ -88,7 +88,6 @@ fn receives_a_backlog_that_follows_a_deleted_blob() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 48.1")]
 fn receives_a_backlog_whose_author_was_replaced() {
     let mut simulation = Simulation::from_seed(6);
     let [author, laptop] = simulation.create_group();
@@ -100,10 +99,7 @@ fn receives_a_backlog_whose_author_was_replaced() {
 
     run_pruning_app(&mut simulation, laptop);
 
-    assert!(
-        simulation.list_read_blobs(laptop) == blobs,
-        "known issue: 48.1"
-    );
+    assert_eq!(simulation.list_read_blobs(laptop), blobs);
 }
 
 /// It acks nothing in the mailbox of its original, so each pass has the earlier portions too.
@@ -148,7 +144,6 @@ fn device_that_does_not_prune_has_a_prefix_and_room_for_a_send() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 48.1")]
 fn receives_a_backlog_that_follows_evicted_blobs() {
     let mut simulation = Simulation::from_seed(4);
     let [author, _holder, laptop] = simulation.create_group();
@@ -161,10 +156,143 @@ fn receives_a_backlog_that_follows_evicted_blobs() {
 
     run_pruning_app(&mut simulation, laptop);
 
+    assert_eq!(simulation.list_read_blobs(laptop), blobs);
+}
+
+/// The repair answers are in a later mailbox than the backlog, and exceed the free space too.
+#[test]
+fn receives_evicted_blobs_and_a_backlog_after_both_holders_were_replaced() {
+    for (seed, blob_bytes) in (0..).zip([3000, 20_000, 100_000]) {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, holder, laptop] = simulation.create_group();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let mut blobs = send_backlog(&mut simulation, author, blob_bytes);
+        evict_copies(&mut simulation, laptop);
+        blobs.extend(send_backlog(&mut simulation, author, blob_bytes));
+        for device in [author, holder] {
+            let successor = simulation.add_device(device);
+            simulation.run_until(|simulation| simulation.list_inbox(successor) == blobs);
+            simulation.run_for(MINUTE);
+            simulation.remove_device(successor, device).unwrap();
+        }
+
+        run_pruning_app(&mut simulation, laptop);
+        run_pruning_app(&mut simulation, laptop);
+
+        assert_eq!(simulation.list_read_blobs(laptop), blobs, "{blob_bytes}");
+    }
+}
+
+#[test]
+fn prunes_its_portions_on_the_word_of_a_third_member_while_the_author_sleeps() {
+    let mut simulation = Simulation::from_seed(7);
+    let [author, _holder, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+    simulation.set_presence(author, Presence::Asleep);
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert_eq!(simulation.list_read_blobs(laptop), blobs);
+}
+
+/// A token in the later mailbox must not replace the checkpoint of the undrained one.
+#[test]
+fn notices_the_loss_of_any_shard_between_two_portions() {
+    for shard_index in 0..8 {
+        let mut simulation = Simulation::from_seed(8);
+        let [author, laptop] = simulation.create_group();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let blobs = send_backlog(&mut simulation, author, 20_000);
+        simulation.add_device(author);
+        simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+        simulation.run_short_sync(laptop, MINUTE);
+        simulation.set_presence(author, Presence::Asleep);
+
+        simulation.lose_relay_shards(1 << shard_index, ShardLoss::Everything);
+        simulation.set_disk_space(laptop, DiskSpace::Available);
+        simulation.run_short_sync(laptop, MINUTE);
+
+        wake_and_converge(&mut simulation);
+        assert_eq!(simulation.list_read_blobs(laptop), blobs);
+    }
+}
+
+/// Bug 73.2. The acknowledgment and the replies that do not fit arrive in one commit.
+#[test]
+fn sender_of_a_pair_prunes_after_a_pass_of_one_commit() {
+    let mut simulation = Simulation::from_seed(9);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    send_until_sent(&mut simulation, phone, 5);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.send_blobs(laptop, 1, 20_000);
+    simulation.run_for(MINUTE);
+    simulation.set_disk_space(phone, DiskSpace::Low);
+
+    simulation.run_short_sync(phone, MINUTE);
+
+    assert_eq!(simulation.prune(phone), 5);
+}
+
+#[test]
+fn new_device_receives_a_backlog_that_follows_pruned_history() {
+    let mut simulation = Simulation::from_seed(10);
+    let [author, _holder] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 3);
+    simulation.run_until_converged();
+    for device in simulation.list_live_devices() {
+        simulation.prune(device);
+    }
+    let laptop = simulation.add_dormant_device(author);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert_eq!(simulation.list_read_blobs(laptop), blobs);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 48.1")]
+fn receives_a_backlog_that_follows_lost_blobs() {
+    let mut simulation = Simulation::from_seed(11);
+    let [author, holder, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let backup = simulation.take_closed_backup(holder);
+    send_until_sent(&mut simulation, author, 3);
+    evict_copies(&mut simulation, laptop);
+    send_backlog(&mut simulation, author, 20_000);
+    simulation.destroy(author);
+    simulation.destroy(holder);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    for device in [author, holder] {
+        simulation.force_removal(copy, device);
+    }
+
+    run_pruning_app(&mut simulation, laptop);
+
     assert!(
-        simulation.list_read_blobs(laptop) == blobs,
+        !simulation.list_read_blobs(laptop).is_empty(),
         "known issue: 48.1"
     );
+}
+
+#[test]
+fn passes_the_deletion_of_a_former_member_while_the_other_holder_sleeps() {
+    let mut simulation = Simulation::from_seed(12);
+    let [author, holder, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let drafts = send_until_sent(&mut simulation, author, 1);
+    simulation.delete_blobs(author, &drafts);
+    send_backlog(&mut simulation, author, 20_000);
+    simulation.force_removal(holder, author);
+    simulation.set_presence(holder, Presence::Asleep);
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert!(simulation.list_read_blobs(laptop).len() > 20);
 }
 
 /// Bug 31.4. The deletion has several cells, and follows blobs that do not fit.

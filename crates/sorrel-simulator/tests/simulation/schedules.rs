@@ -51,6 +51,12 @@ fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 5000);
 }
 
+#[test]
+fn keeps_every_promise_with_backlogs_above_the_free_space() {
+    let summaries = run_seeds(0..40, Profile::SizedDisks);
+    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 3000);
+}
+
 /// Bugs 57.1 and 57.2.
 #[test]
 fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {

@@ -70,6 +70,27 @@ fn wakes_for_each_blob_however_soon_it_follows_the_end_of_a_sync() {
     assert_eq!(simulation.take_wake_up_count(phone), 6);
 }
 
+/// Bug 73.5.
+#[test]
+fn wakes_the_member_that_must_acknowledge_the_replacements_of_a_leaver() {
+    let mut simulation = Simulation::from_seed(30);
+    let [laptop, phone] = simulation.create_group();
+    let old_blobs = send_until_sent(&mut simulation, laptop, 1);
+    (simulation.try_replace_blobs(laptop, b"version 2", &old_blobs, true)).unwrap();
+    register_and_suspend(&mut simulation, &[phone]);
+
+    let results = [(); 2].map(|()| {
+        simulation.run_for(MINUTE);
+        let change_id = simulation.request_departure(laptop, false);
+        change_id.map(|change_id| simulation.wait_for_change(laptop, change_id))
+    });
+
+    assert!(
+        results.iter().any(|result| matches!(result, Ok(Ok(())))),
+        "{results:?}"
+    );
+}
+
 #[test]
 fn wakes_nobody_for_silent_blobs_and_delivers_them_with_the_next_one() {
     let mut simulation = Simulation::from_seed(1);

@@ -70,6 +70,10 @@ impl DeletionQueue {
         (self.stored).transfer_state(database, Singleton::DeletionQueue, direction)
     }
 
+    pub fn has_queued(&self) -> bool {
+        self.stored.first_index < self.stored.end_index
+    }
+
     /// Counts the records that wait only for own blobs to be `sent`.
     pub fn count_due(&self) -> u64 {
         self.stored.waiting_index - self.stored.first_index

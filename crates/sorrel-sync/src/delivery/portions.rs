@@ -5,6 +5,9 @@
 //! random. It *skips* the other cells, which it does not ack, and learns their order. Each later
 //! [pass](crate::transport::status_pass) stores the first messages of that order that fit.
 //!
+//! Messages behind a *leading gap*, such as evicted blobs, would only fill the storage with orphans. They join the
+//! order once a holder has uploaded that gap, unless the whole backlog fits.
+//!
 //! To the protocol, a pass that skips a cell is an interrupted drain. The relay sees which cells share a portion,
 //! and no order within one.
 
@@ -14,11 +17,12 @@ use sorrel_wire::{CellId, codec};
 
 use super::reassembly::{FragmentGroups, Fragments, MessageId, Reassembly};
 use crate::base::database::{Cached, Database, Direction, Singleton};
-use crate::base::record::{MAX_BLOB_BYTES, RecordKind};
+use crate::base::identity::DeviceId;
+use crate::base::record::{MAX_BLOB_BYTES, RecordId, RecordKind};
 use crate::base::storage::{StorageError, StorageResult};
 use crate::history::{History, parse_records};
 use crate::message::envelope::{FRAGMENT_BYTES, MessageKind};
-use crate::message::{RecordBatch, RecordCopy, ShareCopy};
+use crate::message::{MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, ShareCopy};
 use crate::transport::context::Context;
 
 /// With more free space, a device stores every cell. Three quarters of it hold the fragments of the largest blob,
@@ -78,12 +82,20 @@ struct Pass {
 #[derive(Default)]
 struct SkippedMessage {
     cell_count: u16,
-    /// The rank and the number of records, once the first fragment has arrived.
-    start: Option<(Rank, u16)>,
+    start: Option<MessageStart>,
 }
 
-/// How far the first record of a message is beyond the head of its stream, and its sequence number.
-type Rank = (u64, u64);
+/// What the first fragment of a message says.
+#[derive(Clone, Copy)]
+struct MessageStart {
+    /// That of its first record. A deletion frees space wherever it is in its stream, so it has none.
+    parent: Option<RecordId>,
+    record_count: u16,
+}
+
+/// Whether the first record of a message is behind a leading gap, how far it is beyond the head of its stream, and
+/// its sequence number.
+type Rank = (bool, u64, u64);
 
 impl Portions {
     pub fn transfer_state(
@@ -166,7 +178,7 @@ impl Portions {
             let message = pass.skipped.entry(id).or_default();
             message.cell_count =
                 (message.cell_count.saturating_add(fragments.len() as u16)).min(id.fragment_count);
-            let start = (fragments.get(&0)).map(|start| parse_start(start, history));
+            let start = (fragments.get(&0)).map(|start| parse_start(start));
             message.start = message.start.or(start);
             skipped_ids.insert(id);
         }
@@ -205,37 +217,100 @@ impl Portions {
         };
     }
 
-    /// Stores the order of the messages that the pass has skipped. Returns whether the next pass should follow at
-    /// once, because it takes the first portion or the last.
-    pub fn finish_pass(
+    /// Lists by author a number that precedes all skipped records, and the parent of the first record of the lowest message.
+    pub fn list_lowest_seqs(
+        &mut self,
+        reassembly: &Reassembly,
+        database: &mut Database,
+    ) -> StorageResult<BTreeMap<DeviceId, (u64, RecordId)>> {
+        let Some(pass) = &mut self.pass else {
+            return Ok(BTreeMap::new());
+        };
+        let mut lowest_parents = BTreeMap::new();
+        for (&id, message) in &mut pass.skipped {
+            if message.start.is_none() {
+                let start = reassembly.read_stored_start(id, database)?;
+                message.start = start.map(|start| parse_start(&start));
+            }
+            if let Some(MessageStart {
+                parent: Some(parent),
+                record_count,
+            }) = message.start
+            {
+                // The records of a transfer may descend.
+                let seq = (parent.position.seq).saturating_sub(u64::from(record_count) - 1);
+                let lowest = lowest_parents.entry(parent.author).or_insert((seq, parent));
+                *lowest = (seq, parent).min(*lowest);
+            }
+        }
+        Ok(lowest_parents)
+    }
+
+    /// Lists the missing records that precede all skipped ones of their stream.
+    pub fn list_leading_gaps(
         &mut self,
         (history, reassembly): (&History, &Reassembly),
         database: &mut Database,
+    ) -> StorageResult<Vec<RecordRange>> {
+        let lowest_seqs = self.list_lowest_seqs(reassembly, database)?;
+        let gaps = lowest_seqs.into_values().filter_map(|(seq, parent)| {
+            let after_seq = find_head_seq(parent.author, history);
+            (after_seq < seq).then_some(RecordRange {
+                author: parent.author,
+                after_seq,
+                last: parent.position,
+            })
+        });
+        Ok(gaps.take(MAX_REPAIR_RANGES).collect())
+    }
+
+    /// Stores the order of the messages that the pass has skipped. Returns whether the next pass should follow at
+    /// once, because this one has had room for all of its order, or the next will.
+    pub fn finish_pass(
+        &mut self,
+        (history, reassembly): (&History, &Reassembly),
+        may_arrive: impl Fn(&RecordRange) -> bool,
+        database: &mut Database,
     ) -> StorageResult<bool> {
+        let mut gaps = self.list_leading_gaps((history, reassembly), database)?;
+        gaps.retain(may_arrive);
         let Some(pass) = self.pass.take().filter(|pass| !pass.skipped.is_empty()) else {
             return Ok(false);
         };
-        let mut messages = Vec::new();
-        for (id, message) in pass.skipped {
-            let start = match message.start {
-                None => (reassembly.read_stored_start(id, database)?)
-                    .map(|start| parse_start(&start, history)),
-                start => start,
-            };
-            // A message without its first fragment cannot be joined yet.
-            let (rank, record_count) = start.unwrap_or(((u64::MAX, 0), 1));
-            messages.push((rank, (id.message_id, message.cell_count, record_count)));
+        // One orphan shows that records wait for the gap, without which it is not deferred.
+        let mut admitted_parents = BTreeSet::new();
+        for gap in &gaps {
+            let mut orphans = (history.get_stream(gap.author)).map(|stream| stream.scan_orphans(0));
+            let first = orphans.as_mut().map(|scan| scan.read_next(database));
+            if (first.transpose()?.flatten())
+                .is_none_or(|(_, orphan)| orphan.id.position.seq > gap.last.seq + 1)
+            {
+                admitted_parents.insert(gap.get_last_id());
+            }
         }
+        let mut messages = Vec::from_iter(pass.skipped.into_iter().map(|(id, message)| {
+            // A message without its first fragment cannot be joined yet.
+            let (mut rank, mut record_count) = ((true, u64::MAX, 0), 1);
+            if let Some(start) = message.start {
+                let is_admitted = start.parent.is_some_and(|id| admitted_parents.remove(&id));
+                rank = compute_rank(start.parent, if is_admitted { &[] } else { &gaps }, history);
+                record_count = start.record_count;
+            }
+            (rank, (id.message_id, message.cell_count, record_count))
+        }));
         messages.sort_unstable();
         let free_bytes = database.storage.estimate_free_bytes()?.unwrap_or(0);
         let order = messages.iter().map(|&(_, entry)| entry);
         *self.order =
             Vec::from_iter(order.take((free_bytes / FREE_BYTES_PER_ORDER_ENTRY) as usize));
         (*self.unordered_bytes, *self.fitting_count) = (0, 0);
-        let portion_count = Pass::new(&self.order, free_bytes, history, database)?
-            .portion_ids
-            .len();
-        Ok(portion_count > 0 && (pass.portion_ids.is_empty() || portion_count == messages.len()))
+        let next_pass = Pass::new(&self.order, free_bytes, history, database)?;
+        let is_last = next_pass.portion_ids.len() == messages.len();
+        if !is_last && !gaps.is_empty() {
+            (self.order).truncate(messages.partition_point(|&((is_blocked, ..), _)| !is_blocked));
+        }
+        let has_portion = !next_pass.portion_ids.is_empty() && !self.order.is_empty();
+        Ok(has_portion && (pass.is_last || pass.portion_ids.is_empty() || is_last))
     }
 }
 
@@ -340,25 +415,33 @@ fn estimate_cell_count(cell_ids: impl Iterator<Item = CellId>) -> u64 {
     (later_count as u64).saturating_add(quarter_count as u64)
 }
 
-/// Returns the rank and the number of records of the message that begins with `start`. A deletion frees space
-/// wherever it is in its stream, so it is first.
-fn parse_start(mut start: &[u8], history: &History) -> (Rank, u16) {
+fn parse_start(mut start: &[u8]) -> MessageStart {
     let record_count = codec::decode_next(&mut start).unwrap_or(0_usize);
     let mut copies =
         (0..record_count).map_while(|_| codec::decode_next::<RecordCopy>(&mut start).ok());
     let first = copies.find(|copy| !matches!(copy.share, Some(ShareCopy::Attached(_))));
-    let rank = match first.filter(|copy| copy.header.get_kind() != RecordKind::Deletion) {
-        Some(RecordCopy { header, .. }) => {
-            let stream = history.get_stream(header.author);
-            let head_seq = stream.map_or(0, |stream| stream.get_highest_seq());
-            (
-                header.parent.seq.saturating_sub(head_seq),
-                header.parent.seq,
-            )
-        }
-        None => (0, 0),
+    let first = first.filter(|copy| copy.header.get_kind() != RecordKind::Deletion);
+    MessageStart {
+        parent: first.map(|RecordCopy { header, .. }| RecordId {
+            author: header.author,
+            position: header.parent,
+        }),
+        record_count: u16::try_from(record_count).unwrap_or(u16::MAX),
+    }
+}
+
+/// Returns the rank of a message whose first record follows `parent`.
+fn compute_rank(parent: Option<RecordId>, gaps: &[RecordRange], history: &History) -> Rank {
+    let Some(RecordId { author, position }) = parent else {
+        return Rank::default();
     };
-    (rank, u16::try_from(record_count).unwrap_or(u16::MAX))
+    let distance = position.seq.saturating_sub(find_head_seq(author, history));
+    let is_blocked = gaps.iter().any(|gap| gap.author == author);
+    (is_blocked, distance, position.seq)
+}
+
+fn find_head_seq(author: DeviceId, history: &History) -> u64 {
+    (history.get_stream(author)).map_or(0, |stream| stream.get_highest_seq())
 }
 
 #[cfg(test)]

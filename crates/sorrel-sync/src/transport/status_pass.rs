@@ -3,7 +3,7 @@
 //! The acknowledgments that would free space may follow the blobs that do not fit. So after a commit has
 //! failed for lack of space, the next subscription is a *status pass*: the device applies the statuses, the
 //! reports and the deletions, and drops the other records. It acks no cell and is never drained, so the relay pushes all of them again.
-//! In a group of three or more it then polls the authors, who know what the other members have received. The next
+//! It continues through the mailboxes of all later epochs, and then polls the members whose answer lets it prune. The next
 //! pass reads the answers that do not come at once.
 //!
 //! A subscription that skips a cell becomes such a pass too, but it stores and acks a [portion](crate::delivery::portions).

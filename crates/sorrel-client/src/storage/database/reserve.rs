@@ -88,8 +88,23 @@ impl SqliteStorage {
     }
 }
 
+/// Repeats `operation` with a shorter reserve while its error satisfies `is_full`. btrfs frees an extent only as a
+/// whole, and XFS needs some MiB to create a file.
+pub(super) fn retry_with_opening_bytes<T, E>(
+    directory: &Path,
+    operation: impl Fn() -> Result<T, E>,
+    is_full: fn(&E) -> bool,
+) -> Result<T, E> {
+    loop {
+        match operation() {
+            Err(error) if is_full(&error) && release_opening_bytes(directory).unwrap_or(false) => {}
+            result => return result,
+        }
+    }
+}
+
 /// Shortens the reserve, and returns whether it had any bytes.
-pub(super) fn release_opening_bytes(directory: &Path) -> io::Result<bool> {
+fn release_opening_bytes(directory: &Path) -> io::Result<bool> {
     let file = (File::options().write(true)).open(directory.join(RESERVE_FILE_NAME))?;
     let reserve_bytes = file.metadata()?.len();
     file.set_len(reserve_bytes.saturating_sub(OPENING_BYTES))?;

@@ -14,7 +14,7 @@ use crate::device::simulation::Presence;
 use crate::engine::time::SECOND;
 
 /// A schedule sends no backlog or large blob beyond this many bytes, which bounds its time.
-const MAX_BULK_BYTES: u32 = 4_000_000;
+pub(super) const MAX_BULK_BYTES: u32 = 4_000_000;
 
 impl Schedule {
     pub(super) fn send_backlog(&mut self, sender: DeviceHandle) -> Result<(), DeviceError> {
@@ -131,7 +131,7 @@ impl Schedule {
         self.simulation.set_presence(recipient, Presence::Asleep);
     }
 
-    fn send_bulk_blob(
+    pub(super) fn send_bulk_blob(
         &mut self,
         sender: DeviceHandle,
         blob_bytes: u32,

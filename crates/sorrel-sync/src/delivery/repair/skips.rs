@@ -8,6 +8,7 @@
 //! have been uploaded for that device. Neither says who has the record, so no holder rule uses them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use super::{Repair, RepairInputs};
 use crate::base::database::Database;
@@ -48,16 +49,56 @@ impl Repair {
             if context.session.is_ping_open() {
                 return Ok(());
             }
-            let reason = match inputs.roster.is_copy(inputs.group.own_id) {
-                true => DeferralReason::Owed,
-                false => DeferralReason::History,
-            };
-            self.skip_gap(last, GapOutcome::Deferred(reason), inputs, context)?;
+            self.defer_history(last, inputs, context)?;
             self.report_losses(inputs, context)?;
         }
         self.has_sent_skip_ping = false;
         context.timers.stop(Timer::HistorySkip);
         Ok(())
+    }
+
+    /// Like [`Self::skip_history`], for a device that cannot drain its mailboxes. By author, those have only records
+    /// above `lowest_seqs`. An earlier pass must have requested the gap. Returns whether it has skipped any.
+    pub fn skip_leading_history(
+        &mut self,
+        lowest_seqs: &BTreeMap<DeviceId, (u64, RecordId)>,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult<bool> {
+        let mut has_skipped = false;
+        if inputs.has_unchecked_deletions
+            || inputs.pusher_id.is_some()
+            || inputs.completeness.awaits_original()
+        {
+            return Ok(has_skipped);
+        }
+        self.lower_preceding_ids(inputs.history, &mut context.database)?;
+        for last in (inputs.history).list_blocking_gaps(inputs.roster, &mut context.database)? {
+            let requests = self.stored.peers.values().flat_map(|peer| &peer.request);
+            let is_requested = (requests.flat_map(|request| &request.ranges))
+                .any(|range| range.author == last.author && last.position.seq <= range.last.seq);
+            if is_requested
+                && (lowest_seqs.get(&last.author)).is_some_and(|&(seq, _)| last.position.seq <= seq)
+                && self.may_skip_gap(last, true, inputs)
+            {
+                self.defer_history(last, inputs, context)?;
+                has_skipped = true;
+            }
+        }
+        Ok(has_skipped)
+    }
+
+    fn defer_history(
+        &mut self,
+        last: RecordId,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult {
+        let reason = match inputs.roster.is_copy(inputs.group.own_id) {
+            true => DeferralReason::Owed,
+            false => DeferralReason::History,
+        };
+        self.skip_gap(last, GapOutcome::Deferred(reason), inputs, context)
     }
 
     /// Returns whether `sender` may be uploading the gaps of its own stream, as originals.

@@ -19,6 +19,7 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
     let progress = ReadProgress {
         reading_epoch: reader.reading_epoch,
         position: load_singleton(Singleton::ReadPosition, database)?,
+        read_ahead_epoch: None,
     };
     let checkpoint = StoredCheckpoint {
         checkpoint: (reader.token_epoch.map(Checkpoint::Token))

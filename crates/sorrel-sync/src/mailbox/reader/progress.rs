@@ -19,6 +19,10 @@ pub(crate) struct ReadProgress {
     /// The epoch and the owner of the last mailbox that was read in order, and its last stored cell.
     #[cbor(n(1), with = "positional")]
     pub position: Option<(u64, DeviceId, CellId)>,
+    /// The last epoch of which a pass has read the mailbox before the drain of an earlier one.
+    #[n(2)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    pub read_ahead_epoch: Option<u64>,
 }
 
 impl ReadProgress {
