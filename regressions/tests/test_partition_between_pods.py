@@ -8,7 +8,6 @@ from harness.devices import Session, create_groups
 from harness.processes import wait_until
 
 
-@pytest.mark.known_issue("55.3")
 @pytest.mark.parametrize("second_count", [4, 6])
 def test_delivery_continues_while_one_side_has_no_node_of_a_pod(
     root, has_trigger, timeout_s, second_count

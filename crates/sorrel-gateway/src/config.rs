@@ -36,6 +36,9 @@ pub struct GatewayConfig {
     pub credentials_file: PathBuf,
     /// A device needs one of them. List two during a rotation.
     pub access_tokens: Vec<AccessToken>,
+    /// The nodes of another pod, which get the requests that those of `nodes` have failed.
+    #[serde(skip)]
+    pub fallback_nodes: Vec<NodeAddress>,
     /// The digests of the tokens that the nodes have reported as revoked.
     #[serde(skip)]
     pub revoked_token_digests: BTreeSet<String>,

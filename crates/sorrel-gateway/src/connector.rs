@@ -33,10 +33,10 @@ pub(crate) struct Connector {
     pub link_connector: LinkConnector,
 }
 
-/// The task that keeps each link open, with its address.
+/// The task that keeps each link open, with its address and whether it is a fallback node.
 #[derive(Default)]
 struct LinkTasks {
-    nodes: BTreeMap<NodeId, (NodeAddress, JoinHandle<()>)>,
+    nodes: BTreeMap<NodeId, ((NodeAddress, bool), JoinHandle<()>)>,
     notifier: Option<(String, JoinHandle<()>)>,
 }
 
@@ -69,16 +69,25 @@ impl Connector {
     /// An aborted task sends no further command, since it runs on this thread.
     fn apply_config(self: &Rc<Self>, config: Arc<GatewayConfig>, tasks: &mut LinkTasks) {
         self.send_command(Command::ApplyCredentials(Arc::clone(&config)));
-        let removed = (tasks.nodes).extract_if(.., |_, (node, _)| !config.nodes.contains(node));
+        let fallback_nodes = config.fallback_nodes.iter().map(|node| (node, true));
+        // A node that has entered the gateway's pod replaces its earlier entry.
+        let nodes = fallback_nodes.chain(config.nodes.iter().map(|node| (node, false)));
+        let nodes = BTreeMap::from_iter(
+            nodes.map(|(node, is_fallback)| (node.id, (node.clone(), is_fallback))),
+        );
+        let removed = (tasks.nodes).extract_if(.., |id, (entry, _)| nodes.get(id) != Some(entry));
         for (node_id, (_, task)) in removed {
             task.abort();
             self.send_command(Command::RemoveNode(node_id));
         }
-        for node in &config.nodes {
+        for (node, is_fallback) in nodes.into_values() {
             tasks.nodes.entry(node.id).or_insert_with(|| {
-                self.send_command(Command::AddNode(node.id));
+                self.send_command(match is_fallback {
+                    true => Command::AddFallbackNode(node.id),
+                    false => Command::AddNode(node.id),
+                });
                 let task = Rc::clone(self).maintain_link(Peer::Node(node.id), node.address.clone());
-                (node.clone(), spawn_local(task))
+                ((node, is_fallback), spawn_local(task))
             });
         }
         let address = config.notifier_address.as_ref();

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{GatewayConfig, NodeAddress};
+use crate::fallback_pod::{FallbackChange, FallbackPod};
 use crate::metrics::Metrics;
 use crate::shedding::Shedder;
 
@@ -50,6 +51,7 @@ pub(crate) struct Discovery {
     query_interval: Duration,
     process_nonce: u32,
     shedder: Shedder,
+    fallback_pod: FallbackPod,
     /// An idle link.
     link: Option<NodeLink>,
     /// Every node that was configured or listed. The list in use may come from a removed node with an
@@ -86,6 +88,7 @@ impl Discovery {
             query_interval: FIRST_QUERY_INTERVAL,
             process_nonce: rand::random(),
             shedder,
+            fallback_pod: FallbackPod::default(),
             link: None,
             known_nodes: BTreeSet::new(),
             unlisted_dials: JoinSet::new(),
@@ -106,20 +109,59 @@ impl Discovery {
             sleep(self.query_interval.mul_f64(rand::random_range(0.5..1.0))).await;
             self.query_interval = (self.query_interval * 2).min(QUERY_INTERVAL);
             if let Some(nodes) = self.query_nodes().await.and_then(|answer| answer.nodes) {
-                let nodes = nodes.into_iter();
-                return (nodes.map(|(id, address)| NodeAddress { id, address })).collect();
+                return convert_nodes(nodes);
             }
+            self.update_fallback_pod().await;
         }
+    }
+
+    async fn update_fallback_pod(&mut self) {
+        let failure_count = self.metrics.failed_writes.get() + self.metrics.failed_subscribes.get();
+        let has_unserved_shards = self.metrics.unserved_shards.get() != 0;
+        let change =
+            (self.fallback_pod).poll_change(has_unserved_shards, failure_count, Instant::now());
+        let nodes = match change {
+            None => return,
+            Some(FallbackChange::RemovePod) => Vec::new(),
+            Some(FallbackChange::DrawPod) => {
+                // Each index selects a pod. The answer has no list if that is the gateway's own.
+                let query = NodeListQuery::from_nodes(rand::random(), &self.list_own_nodes());
+                let Some(nodes) = self.query_link(query).await.and_then(|answer| answer.nodes)
+                else {
+                    return;
+                };
+                self.fallback_pod.record_draw(failure_count, Instant::now());
+                convert_nodes(nodes)
+            }
+        };
+        self.config.send_if_modified(|config| {
+            let is_changed = config.fallback_nodes != nodes;
+            if is_changed {
+                tracing::warn!(node_count = nodes.len(), "the fallback nodes changed");
+                Arc::make_mut(config).fallback_nodes = nodes;
+            }
+            is_changed
+        });
+    }
+
+    /// In ID order.
+    fn list_own_nodes(&self) -> Vec<(NodeId, String)> {
+        let config = self.config.borrow();
+        let mut nodes = Vec::from_iter(
+            config
+                .nodes
+                .iter()
+                .map(|node| (node.id, node.address.clone())),
+        );
+        nodes.sort();
+        nodes
     }
 
     /// Asks the linked node, and then others until one answers. It does not pause between them,
     /// because the list matters most when many of its nodes are gone.
     async fn query_nodes(&mut self) -> Option<NodeListAnswer> {
-        let config = Arc::clone(&self.config.borrow());
-        let nodes = config.nodes.iter();
-        let mut nodes: Vec<_> = nodes.map(|node| (node.id, node.address.clone())).collect();
-        nodes.sort();
-        let query = NodeListQuery::from_nodes(config.aperture.gateway_index, &nodes);
+        let mut nodes = self.list_own_nodes();
+        let query = NodeListQuery::from_nodes(self.config.borrow().aperture.gateway_index, &nodes);
         self.known_nodes.extend(nodes.iter().cloned());
         while let Some(result) = self.unlisted_dials.try_join_next() {
             if let Ok(Some(link)) = result
@@ -297,6 +339,13 @@ impl NodeLink {
             .ok()?;
         codec::decode(&message.ok()?).ok()
     }
+}
+
+fn convert_nodes(nodes: Vec<(NodeId, String)>) -> Vec<NodeAddress> {
+    (nodes
+        .into_iter()
+        .map(|(id, address)| NodeAddress { id, address }))
+    .collect()
 }
 
 async fn dial_node(

@@ -21,6 +21,7 @@ mod error;
 mod failure_detector;
 mod failure_rate;
 mod fair_queue;
+mod fallback_pod;
 mod health;
 mod hedge_delay;
 mod key_probe;

@@ -132,6 +132,13 @@ impl Router {
         }
     }
 
+    /// Returns whether each of the latest rounds had a failed probe. No probe goes to a fallback node.
+    pub fn has_unserved_shards(&self) -> bool {
+        self.probes
+            .sum_served_counts(DECISION_ROUND_COUNT)
+            .is_some()
+    }
+
     /// Ends and starts rounds of probes. Call it after each [`Self::handle_tick`].
     pub fn probe_reachability(&mut self, now: Instant) {
         let is_due = now - self.probes.round_started_at >= self.timeouts.probe;

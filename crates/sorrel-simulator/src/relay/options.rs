@@ -165,6 +165,7 @@ impl ClusterOptions {
             proxy_protocol: false,
             credits_file: None,
             credit_policy: None,
+            fallback_nodes: Vec::new(),
             revoked_token_digests: Default::default(),
             web: None,
             web_acceptor: Default::default(),

@@ -133,6 +133,7 @@ impl Layout {
             aperture: Default::default(),
             credits_file: None,
             credit_policy: None,
+            fallback_nodes: Vec::new(),
             revoked_token_digests: Default::default(),
             web: None,
             web_acceptor: Default::default(),
