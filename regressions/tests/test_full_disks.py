@@ -237,3 +237,23 @@ def test_full_relay_delivers_and_frees_space_after_all_nodes_lose_power(
     assert wait_until(
         lambda: all(cluster.get_metric(name, "cells") < 100 for name in cluster.nodes), timeout_s
     )
+
+
+@pytest.mark.parametrize("zones", ["abc", "abcabc"])
+def test_nodes_can_be_added_after_two_voters_have_run_out_of_space(root, has_trigger, zones):
+    """Another program fills their volumes, and stops. The control leaves 4 MiB."""
+    cluster = Cluster(root, zones, ["--shards", 16])
+    for name in cluster.nodes:
+        mount_volume(cluster.get_data_directory(name), "200M")
+    cluster.start_all()
+    names = cluster.list_control_nodes("leader") + cluster.list_control_nodes("voter")
+    # A node frees its log once it notices the full disk, so the program writes for a while.
+    for _ in range(50):
+        for name in names[:2]:
+            fill_volume(cluster.get_data_directory(name), 0 if has_trigger else 4 * MIB)
+        time.sleep(0.1)
+
+    for index in range(3):
+        address = f"{cluster.network.add_host(f'new-{index}')}:7400@a"
+        result = cluster.run_command("add-node", address, check=False)
+        assert result.returncode == 0, result.stderr

@@ -5,7 +5,7 @@ import tomllib
 
 from harness.cluster import Cluster
 from harness.isolation import ROUTER_ADDRESS
-from harness.operator import copy_directory, read_files
+from harness.operator import copy_directory, read_files, restore_backup
 
 NEW_ADDRESS = f"{ROUTER_ADDRESS}:7600"
 
@@ -51,3 +51,30 @@ def test_backup_from_before_a_removal_is_refused_until_that_is_repeated(root):
     assert read_files(backup) == files
     cluster.run_command("remove", 0)
     cluster.run_command("rotate-key", "start")
+
+
+def test_refresh_deletes_only_the_position_files_that_were_copied_back(root):
+    """A later deployment would install them, and their nodes would declare a data loss."""
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    machine_directory = cluster.directory
+    cluster.run_command("refresh")
+
+    result = restore_backup(cluster, copy_directory(machine_directory, root / "backup"))
+
+    assert result.returncode == 0, result.stderr
+    assert not list(cluster.directory.rglob("*.position"))
+    assert len(list(machine_directory.rglob("*.position"))) == 3
+
+
+def test_outdated_backup_prints_no_url_with_a_revoked_token(root):
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    backup = copy_directory(cluster.directory, root / "backup")
+    for step in ("start", "finish", "verify"):
+        url = cluster.run_command("rotate-token", step).stdout
+        cluster.reload_gateways()
+    for name in cluster.nodes + cluster.gateways:
+        copy_directory(cluster.directory / name, backup / name)
+    cluster.directory = backup
+
+    assert cluster.run_command("set-public-address", url.split("/")[2]).stdout == ""
+    assert cluster.run_command("refresh").stdout == url

@@ -82,3 +82,16 @@ def test_upgrade_steps_keep_every_stored_blob(root, any_release, timeout_s):
     # The nodes have recorded that they have served.
     cluster.erase_nodes(*cluster.nodes[:3])
     cluster.wait_until_healthy()
+
+
+def test_recover_refuses_running_nodes_of_another_release(root, fourth_release):
+    cluster = Cluster(root, options=["--shards", 16], program=fourth_release).start_all()
+    cluster.stop_processes("node-0", signal_number=signal.SIGTERM)
+    cluster.program = SORREL
+    cluster.start_processes("node-0")
+    require_condition(lambda: cluster.get_status()["nodes"][0]["status"], "node-0 is silent")
+
+    for arguments in (["status"], ["recover", "--lost", 1, 2]):
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode and "node_ids=[1, 2] run another release" in result.stderr
+        assert "gone for good" not in result.stderr

@@ -55,6 +55,13 @@ pub enum OperatorError {
     )]
     UnknownAuthority(Vec<NodeId>),
 
+    /// These nodes run, with a release that has another link version.
+    #[error(
+        "node_ids={:?} run another release than this program; complete the upgrade, or use their release",
+        .0.iter().map(|id| id.0).collect::<Vec<_>>()
+    )]
+    OtherRelease(Vec<NodeId>),
+
     /// A majority of the voters is down.
     #[error("the control group had no leader for timeout={LEADER_TIMEOUT:?}")]
     NoLeader,
@@ -118,13 +125,31 @@ impl Operator {
         }
         if status.map.is_none() {
             status.problems = vec![self.explain_silence().to_string()];
+        } else if let Err(error) =
+            self.check_releases(status.nodes.iter().map(|node| node.member.node_id))
+        {
+            status.problems.insert(0, error.to_string());
+            status.healthy = false;
         }
         status
     }
 
     /// Returns the error for a survey that no node has answered.
     fn explain_silence(&self) -> OperatorError {
-        (self.check_authority(0).err()).unwrap_or(OperatorError::NoAnswer)
+        let seed_ids = self.seeds.iter().map(|seed| seed.node_id);
+        let result = (self.check_authority(0)).and_then(|()| self.check_releases(seed_ids));
+        result.err().unwrap_or(OperatorError::NoAnswer)
+    }
+
+    /// Fails if the last survey has found that one of `node_ids` runs another release.
+    fn check_releases(&self, node_ids: impl Iterator<Item = NodeId>) -> Result<(), OperatorError> {
+        let node_ids = Vec::from_iter(
+            node_ids.filter(|id| self.find_trust(*id) == Some(PeerTrust::OtherVersion)),
+        );
+        match node_ids.is_empty() {
+            true => Ok(()),
+            false => Err(OperatorError::OtherRelease(node_ids)),
+        }
     }
 
     fn check_authority(&self, answer_count: usize) -> Result<(), OperatorError> {
@@ -202,6 +227,8 @@ impl Operator {
         let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
         exclude_unwritable_nodes(&mut reports, lost_ids);
         self.check_authority(reports.len())?;
+        // They may be confirming writes, which a second cluster would hide.
+        self.check_releases(lost_ids.iter().copied())?;
         let map = map.ok_or(OperatorError::NoAnswer)?;
         if self.may_lack_nodes && requires_operator(&map, &reports) {
             let mut silent_ids = Vec::from_iter(seeds.iter().map(|(node_id, _)| *node_id));

@@ -6,7 +6,7 @@
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::OFlags;
@@ -105,7 +105,7 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
     pub fn open_durable(config: &NodeConfig, secrets: &NodeSecrets) -> io::Result<Self> {
         let directory = config.get_state_directory();
         create_private_directory(directory)?;
-        let file = open_file(&directory.join(format!("node-{}.position", config.node_id.0)))?;
+        let file = open_file(&get_position_file(config))?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
             file: Some(file),
@@ -163,6 +163,11 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
         };
         bytes
     }
+}
+
+/// Returns the path of [`RuntimeFile::open_durable`].
+pub fn get_position_file(config: &NodeConfig) -> PathBuf {
+    (config.get_state_directory()).join(format!("node-{}.position", config.node_id.0))
 }
 
 /// Allocates the file's page, so that a file system which fills up later fails no write.

@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::{ClusterStatus, GatewayStatus, MemberStatus};
+use sorrel_net::link::PeerTrust;
 use sorrel_relay::map::NodeState;
 use sorrel_relay::message::SpaceLevel;
 use sorrel_relay::{MemberConfig, NodeStatus, RecentLatencies};
@@ -102,7 +103,11 @@ impl fmt::Display for MemberStatus {
             write!(formatter, " in zone {}", zone.escape_debug())?;
         }
         let Some(status) = &self.status else {
-            let state = if self.is_lost { "lost" } else { "unreachable" };
+            let state = match self.trust {
+                Some(PeerTrust::OtherVersion) => "runs another release",
+                _ if self.is_lost => "lost",
+                _ => "unreachable",
+            };
             return write!(formatter, ": {state}");
         };
         write!(

@@ -4,9 +4,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use sorrel_store::fs::{Access, DiskFileSystem, FileSystem};
+use sorrel_store::fs::{Access, DiskFileSystem, FileSystem, is_disk_full};
 
 use super::store::StateFileError;
+
+/// The size of a file that keeps room for the next write. Without it, disks that another program has filled
+/// would end the control group, which the nodes that have space need in order to take over the shards.
+const RESERVE_BYTES: u64 = 1 << 20;
+const RESERVE_STEP_BYTES: u64 = 64 << 10;
 
 /// A file in the directory that its path resolved to at [`Self::locate`], even if a volume is
 /// mounted at that path later. It has one writer at a time.
@@ -48,6 +53,18 @@ impl StateFile {
 
     /// Replaces the file atomically and durably.
     pub fn write_bytes(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut result = self.replace_file(bytes);
+        if result.as_ref().is_err_and(is_disk_full) && self.remove_reserve().is_ok() {
+            result = self.replace_file(bytes);
+        }
+        if result.is_ok() {
+            // The next write continues where this has failed.
+            self.refill_reserve().ok();
+        }
+        result
+    }
+
+    fn replace_file(&self, bytes: &[u8]) -> io::Result<()> {
         let temporary_name = format!("{}.tmp", self.name);
         let write = || {
             let file = self.directory.create_file(&temporary_name)?;
@@ -66,7 +83,30 @@ impl StateFile {
         })
     }
 
+    fn get_reserve_name(&self) -> String {
+        format!("{}.reserve", self.name)
+    }
+
+    fn remove_reserve(&self) -> io::Result<()> {
+        self.directory.remove_file(&self.get_reserve_name())
+    }
+
+    /// It takes what is free in steps, because a failed allocation may keep nothing.
+    fn refill_reserve(&self) -> io::Result<()> {
+        let name = self.get_reserve_name();
+        let file = match self.directory.open_file(&name, Access::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.directory.create_file(&name)?
+            }
+            result => result?,
+        };
+        (file.get_length()?..RESERVE_BYTES)
+            .step_by(RESERVE_STEP_BYTES as usize)
+            .try_for_each(|offset| file.allocate_range(offset..offset + RESERVE_STEP_BYTES))
+    }
+
     pub fn delete_durably(&self) -> Result<(), StateFileError> {
+        self.remove_reserve().ok();
         let result = match self.directory.remove_file(&self.name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| self.directory.sync_directory()),

@@ -98,6 +98,8 @@ pub enum PeerTrust {
     Anchors(Vec<TrustAnchor>),
     /// The connector trusts no CA of the process.
     UnknownAuthority,
+    /// The process has another link version, so it has shown no certificate.
+    OtherVersion,
 }
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
@@ -211,6 +213,7 @@ impl LinkConnector {
                 ))
             }
             Err(LinkError::Io(error)) if is_unknown_issuer(error) => PeerTrust::UnknownAuthority,
+            Err(LinkError::UnsupportedVersion) => PeerTrust::OtherVersion,
             Err(_) => return result,
         };
         (self.peer_trust.lock().expect("not poisoned")).insert(role, trust);

@@ -102,7 +102,7 @@ pub enum Access {
 }
 
 /// Returns whether `error` means that a write may succeed once space is freed.
-pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(
         error.kind(),
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded

@@ -288,12 +288,20 @@ async fn remove_gateways(arguments: RemoveGatewayArguments) -> Result<()> {
 async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
     layout.check_root_start_is_complete()?;
-    let (record, _) = (layout.exchange_record(&query_own_cluster(&layout).await?)).await?;
+    let status = query_own_cluster(&layout).await?;
+    let (record, _) = layout.exchange_record(&status).await?;
     layout.summary.record.public_address =
         build_next_setting(&record.public_address, &arguments.addresses)?;
     layout.summary.url.gateways = arguments.addresses;
     layout.summary.has_public_address = true;
     layout.publish_addresses().await?;
+    // Its URL may have a revoked token.
+    if let Err(error) = check_other_changes(&layout, &status).await {
+        print_note(format_args!(
+            "the addresses are set, and `refresh` prints the URL, because {error:#}"
+        ));
+        return Ok(());
+    }
     print_note("devices keep dialing the previous addresses until they get this URL");
     print_line(layout.get_url())
 }
@@ -319,6 +327,7 @@ async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
         let address = endpoint::format_address(address);
         layout.set_config_key(&layout.list_gateway_ids(), "notifier_address", address)?;
     }
+    layout.remove_position_files()?;
     layout.save_nodes()?;
     print_line(layout.get_url())
 }

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use sorrel_control::check_fixed_settings;
 use sorrel_net::AccessToken;
 use sorrel_net::config::load_toml;
+use sorrel_net::link::PeerTrust;
 use sorrel_relay::NodeConfig;
 use sorrel_relay::map::ClusterMap;
 use sorrel_wire::frame::NodeId;
@@ -164,7 +165,10 @@ fn list_key_warnings(layout: &Layout) -> Vec<String> {
 /// Names the active nodes that do not answer and are not declared lost, and how to continue without them.
 pub(super) fn describe_absent_nodes(status: &ClusterStatus) -> Option<String> {
     let map = status.map.as_ref()?;
-    let absent_nodes = status.nodes.iter().filter(|node| node.is_absent());
+    let absent_nodes = status
+        .nodes
+        .iter()
+        .filter(|node| node.is_absent() && node.trust != Some(PeerTrust::OtherVersion));
     let node_ids = Vec::from_iter(absent_nodes.map(|node| node.member.node_id.0));
     let advice = match map.list_group_voters().next() {
         None => "start them, or run `sorrel cluster form` to form a new cluster without them",

@@ -17,16 +17,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use sorrel_control::Operator;
+use sorrel_control::{Operator, get_position_file};
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, RelayUrl};
 use sorrel_relay::MemberConfig;
+use sorrel_relay::NodeConfig;
 use sorrel_wire::frame::NodeId;
 use toml_edit::{DocumentMut, Item};
 
+use super::files::ignore_not_found;
 use super::files::lock_directory;
 use super::summary::{GatewayEntry, Summary};
 use super::{Manifest, ProcessId};
@@ -176,6 +178,24 @@ impl Layout {
         }
         let config: Config = load_toml(&self.get_config_file(id))?;
         Ok(self.get_process_directory(id).join(config.data_directory))
+    }
+
+    /// Deletes the position files that were copied back from the nodes' machines. A node that got its old one
+    /// with a later deployment would take it for proof that its disk has lost data.
+    pub fn remove_position_files(&self) -> Result<()> {
+        for id in self.select_stored(self.list_node_ids()) {
+            // Otherwise the node runs from this directory.
+            if !self.load_data_directory(id)?.exists() {
+                let config: NodeConfig = load_toml(&self.get_config_file(id))?;
+                let path = get_position_file(&config);
+                if path.is_relative() {
+                    ignore_not_found(std::fs::remove_file(
+                        self.get_process_directory(id).join(path),
+                    ))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn load_addresses(&self, id: ProcessId) -> Result<Addresses> {

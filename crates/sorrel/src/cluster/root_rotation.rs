@@ -281,7 +281,7 @@ async fn query_anchors(
     }
     let entries = trusts.into_iter().filter_map(|(id, trust)| match trust? {
         PeerTrust::Anchors(anchors) => Some((id, format_anchors(&anchors))),
-        PeerTrust::UnknownAuthority => None,
+        PeerTrust::UnknownAuthority | PeerTrust::OtherVersion => None,
     });
     let mut process_anchors = BTreeMap::from_iter(entries);
     // A firewall may admit only the gateways. If they disagree, the earliest stage counts.
