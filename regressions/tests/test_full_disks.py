@@ -257,3 +257,17 @@ def test_nodes_can_be_added_after_two_voters_have_run_out_of_space(root, has_tri
         address = f"{cluster.network.add_host(f'new-{index}')}:7400@a"
         result = cluster.run_command("add-node", address, check=False)
         assert result.returncode == 0, result.stderr
+
+
+def test_full_node_gives_away_its_empty_shards(root, timeout_s):
+    """The shards of a new relay are empty, and on a full node they would refuse every append."""
+    cluster = Cluster(root, "abcabc", ["--shards", 16])
+    for name in cluster.nodes:
+        mount_volume(cluster.get_data_directory(name), "400M")
+    name = cluster.start_all().list_control_nodes(None)[0]
+
+    keep_volumes_full([cluster.get_data_directory(name)])
+
+    assert wait_until(lambda: cluster.list_node_values("shard_count").get(name) == 0, timeout_s)
+    phone, _ = create_group(cluster, "phone laptop")
+    assert phone.try_send(b"note", timeout_s)

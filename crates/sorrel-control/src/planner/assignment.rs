@@ -18,6 +18,7 @@ use super::pod_shares::assign_shards;
 use super::shrunken_zones::list_shrunken_zones;
 use super::survey::Liveness;
 use sorrel_relay::map::{ClusterMap, MovePhase, PodId, find_most_common};
+use sorrel_relay::message::SpaceLevel;
 
 /// The replacement of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,6 +79,7 @@ pub fn plan_surveyed_moves(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>, survey
             let shards = node.shards.iter().map(|index| &assignment.shards[*index]);
             let shards = shards.map(|shard| (shard.shard_id, shard.cell_count));
             node.space = NodeSpace::new(status, shards);
+            node.is_full = status.space_level != SpaceLevel::Normal;
         }
     }
     for shard in &mut assignment.shards {
@@ -143,6 +145,8 @@ struct Node {
     pod: Option<PodId>,
     may_receive: bool,
     is_working: bool,
+    /// It is above the watermark, so its empty shards refuse appends too.
+    is_full: bool,
     space: NodeSpace,
     shards: BTreeSet<usize>,
 }
@@ -184,6 +188,7 @@ impl<'survey> Assignment<'survey> {
                 pod,
                 may_receive: pod.is_some() && can_receive(node_id),
                 is_working: true,
+                is_full: false,
                 space: NodeSpace::default(),
                 shards: BTreeSet::new(),
             });
@@ -344,12 +349,12 @@ impl<'survey> Assignment<'survey> {
 
     /// Prefers a move that keeps its shard's zones, and then the smallest shard that is enough, or else
     /// the largest. A replica enters a zone with more of them only if its own has lost a node, and so has
-    /// too little room.
+    /// too little room. An empty shard frees nothing, so it leaves last, and only a full node.
     fn find_relieving_move(&self, from: usize) -> Option<(usize, usize)> {
         let node = &self.nodes[from];
         let shards = node.shards.iter().copied();
         let moves = shards
-            .filter(|shard| self.shards[*shard].cell_count > 0)
+            .filter(|shard| self.shards[*shard].cell_count > 0 || node.is_full)
             .filter_map(|shard| {
                 let to = self.select_target_in_any_pod(shard, from, |_| TargetLimit::OPTIONAL)?;
                 (self.keeps_zones(shard, from, to) || self.reduced_zones.contains(&node.zone))
@@ -366,7 +371,7 @@ impl<'survey> Assignment<'survey> {
                 true => u64::MAX - cell_count,
                 false => cell_count,
             };
-            (loses_zone, is_busy, size_rank)
+            (cell_count == 0, loses_zone, is_busy, size_rank)
         })
     }
 
