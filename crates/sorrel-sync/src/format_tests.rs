@@ -125,6 +125,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         WasCopied,
         DueTicketLookups,
         EarlierSalts,
+        LinkSpeed,
         UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
@@ -277,7 +278,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::TransferRefusals => {
             Fixtures::assert_samples::<ByDevice<sorrel_wire::mailbox::RefusalReason>>
         }
-        Singleton::SlowLink => Fixtures::assert_samples::<transport::session::SlowLink>,
+        Singleton::SlowLink | Singleton::LinkSpeed => {
+            Fixtures::assert_samples::<transport::session::SlowLink>
+        }
         Singleton::HistorySeqs => {
             Fixtures::assert_samples::<ByDevice<delivery::outbox::HistorySeqs>>
         }

@@ -1,8 +1,8 @@
 //! Entries that a storage without checksums returns damaged, or not at all.
 
-use crate::base::database::Table;
+use crate::base::database::{FORMAT_VERSION, Key, Table};
 use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
-use crate::{DeviceError, StorageError};
+use crate::{DeviceError, Storage, StorageError};
 
 /// Returns a relay, and the entries of a sender and a recipient of three blobs.
 fn create_pair() -> (TestRelay, [Entries; 2]) {
@@ -124,4 +124,18 @@ fn refuses_version_2_entries_of_two_commits() {
             _ => assert_corrupt(result, ""),
         }
     }
+}
+
+#[test]
+fn stops_once_a_later_release_has_raised_the_version() {
+    let (mut relay, [entries, _]) = create_pair();
+    let mut storage = SharedStorage::from_entries(entries);
+    let mut process = relay.open_device(&storage).unwrap();
+    process.commit();
+
+    let version = sorrel_wire::codec::encode(&(FORMAT_VERSION + 1));
+    (storage.put(&Key::new(Table::Version), version.into())).unwrap();
+    storage.commit().unwrap();
+
+    assert_corrupt(process.device.send(None, "blob".into()), "is not supported");
 }

@@ -16,8 +16,9 @@ use serde::de::DeserializeOwned;
 
 use crate::base::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
 use crate::base::encoding::{Encoding, Tagged};
+use crate::base::error::DeviceError;
 use crate::base::identity::DeviceId;
-use crate::base::storage::StorageResult;
+use crate::base::storage::{StorageError, StorageResult};
 use crate::history::History;
 use crate::peers::peer_table::PeerTable;
 use crate::roster::Roster;
@@ -51,9 +52,14 @@ const REPLACED_SINGLETONS: &[Singleton] = &[
     Singleton::OriginalPrunedSeqs,
 ];
 
-/// Returns the stored version if it is below [`FORMAT_VERSION`].
+/// Returns the stored version if it is below [`FORMAT_VERSION`]. Fails if a later release has raised it since
+/// this process opened the storage.
 pub(crate) fn find_outdated_version(database: &mut Database) -> StorageResult<Option<u32>> {
     let version = database.get_required(Key::new(Table::Version))?;
+    if version > FORMAT_VERSION {
+        let cause = DeviceError::UnsupportedVersion { version };
+        return Err(StorageError::Corrupt(cause.to_string()));
+    }
     Ok((version < FORMAT_VERSION).then_some(version))
 }
 
@@ -61,6 +67,11 @@ pub(crate) fn find_outdated_version(database: &mut Database) -> StorageResult<Op
 pub(crate) fn convert_entries(database: &mut Database) -> StorageResult<Option<u32>> {
     database.converted_entries.clear();
     let version = find_outdated_version(database)?;
+    if version.is_some()
+        && let Some(value) = database.storage.get(&Key::from(Singleton::SlowLink))?
+    {
+        (database.converted_entries).insert(Key::from(Singleton::LinkSpeed).to_vec(), value);
+    }
     if version.is_some_and(|version| version <= MAX_CONVERTED_VERSION) {
         completeness::convert_entries(database)?;
         evictions::convert_entries(database)?;
@@ -80,6 +91,8 @@ pub(crate) fn finish_migration(database: &mut Database) -> StorageResult {
         for (key, value) in std::mem::take(&mut database.converted_entries) {
             database.storage.put(&key, value)?;
         }
+        // Release 0.4.0 checks the version only when it opens the storage, but decodes this after each foreign commit.
+        database.put(Singleton::SlowLink.into(), &u8::MAX)?;
         database.put(Key::new(Table::Version), &FORMAT_VERSION)?;
     }
     Ok(())
