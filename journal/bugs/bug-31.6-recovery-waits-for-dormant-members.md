@@ -8,6 +8,15 @@ Open.
 
 **Cause.** The dormant member may have ended the epoch just before the loss, which took the seal. A confirmed copy would then be in a mailbox that nobody reads again.
 
-**Attempt.** None was built. If every device read its earlier mailboxes again after a loss, such a copy would arrive. But a device that the dormant member has removed would then get `sent`, and [30.3](bug-30.3-removed-device-erases-notes.md) needs the same proof for deletions. The wait can omit members without the right to change the roster.
+**Attempt.** "Try a recovery that does not wait for restricted members" omitted the members without the right to change the roster, and is reverted. Such a member still ends an epoch when it leaves, continues as a copy, or finds a mailbox sealed or full. The simulator then showed a `sent` blob that it never read. So every member could have changed the roster.
 
-**Test.** `test_new_blob_becomes_sent_beside_a_dormant_member`, an expected failure.
+To omit them, every device would have to read its earlier mailboxes again after a loss, and the sender would have to know that the dormant one runs such a release. That was not built. It helps only a group whose dormant members are all restricted.
+
+For any other member the sender and the relay have the same bytes in these executions:
+
+1. The laptop sleeps, and the relay loses its data.
+2. The laptop removes the sender while all others are offline, and sleeps. The relay loses its data.
+
+Only the laptop and the relay have stored that removal. `sent`, `synced` or a deletion ([30.3](bug-30.3-removed-device-erases-notes.md)) would be a wrong answer in the second, so the first waits too.
+
+**Test.** `test_new_blob_becomes_sent_beside_a_dormant_member`, an expected failure. `no_blob_is_sent_after_a_loss_beside_a_dormant_restricted_member` fails with the attempt.

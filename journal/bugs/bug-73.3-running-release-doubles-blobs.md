@@ -8,6 +8,6 @@
 
 **Fix.** The upgrade leaves an invalid value where 0.4.0 stores whether its link is slow, which that release decodes after each foreign commit. It then stops before its next write. A process that opens the directory still gets the message about the version. This release checks the version at each reload.
 
-**Cost.** The old process calls the storage corrupt, although it is not.
+**Cost.** The old process calls the storage corrupt, although it is not. The first connection after the upgrade measures a slow link again.
 
 **Test.** `test_running_release.py`, and `stops_once_a_later_release_has_raised_the_version`.

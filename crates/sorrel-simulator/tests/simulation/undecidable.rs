@@ -132,3 +132,30 @@ fn first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_
     assert!(simulation.run_until_converged_with_removals());
     assert_eq!(simulation.list_inbox(laptop), [blob]);
 }
+
+/// Even a restricted member can end an epoch, and then reads its old mailbox no more.
+#[test]
+fn no_blob_is_sent_after_a_loss_beside_a_dormant_restricted_member() {
+    let mut simulation = Simulation::from_seed(6);
+    let [phone] = simulation.create_group();
+    let tablet = add_restricted_device(&mut simulation, phone);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.inject_seal(tablet);
+    simulation.run_for(MINUTE);
+    assert!(simulation.get_epoch(tablet) > simulation.get_epoch(phone));
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.wipe_relay();
+
+    simulation.set_presence(phone, Presence::Online);
+    let blob = simulation.send_blob(phone, b"note");
+    simulation.run_sessions(DAY, 2);
+    let state = simulation.get_blob_state(blob);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(tablet), []);
+    assert_eq!(state, BlobState::Queued);
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(tablet), [blob]);
+}

@@ -60,10 +60,7 @@ pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// the ack of a peer's acknowledgment usually comes first, and carries one.
 pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 
-/// Time for the members that reconnect after relay data loss to repeat the entry that explains a seal.
-pub(crate) const UNEXPLAINED_SEAL_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// Between the reads of that entry's slot.
+/// Between the reads of an entry that the relay has lost, and whose seal exists.
 pub(crate) const UNEXPLAINED_SEAL_BACKOFF: BackoffLimits = BackoffLimits {
     first: Duration::from_millis(500),
     longest: MINUTE,

@@ -337,6 +337,16 @@ impl Outbox {
         }
     }
 
+    /// Makes the copies of the records that are not `sent` unconfirmed, because their mailboxes may have had
+    /// their final drain before the upload.
+    pub fn rewind_unsent(&mut self) {
+        for stream in &mut self.stored.streams {
+            for cursor in stream.cursors.values_mut() {
+                cursor.confirmed_seq = cursor.confirmed_seq.min(stream.sent_seq);
+            }
+        }
+    }
+
     /// Like [`Self::rewind`], unless the copies that the last call has repeated are not settled yet.
     ///
     /// A probe cannot tell a lost cell from one that was acked long ago, by a peer that is still draining.

@@ -67,11 +67,6 @@ pub(crate) fn find_outdated_version(database: &mut Database) -> StorageResult<Op
 pub(crate) fn convert_entries(database: &mut Database) -> StorageResult<Option<u32>> {
     database.converted_entries.clear();
     let version = find_outdated_version(database)?;
-    if version.is_some()
-        && let Some(value) = database.storage.get(&Key::from(Singleton::SlowLink))?
-    {
-        (database.converted_entries).insert(Key::from(Singleton::LinkSpeed).to_vec(), value);
-    }
     if version.is_some_and(|version| version <= MAX_CONVERTED_VERSION) {
         completeness::convert_entries(database)?;
         evictions::convert_entries(database)?;

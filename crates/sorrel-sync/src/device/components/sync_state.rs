@@ -37,6 +37,15 @@ impl Components {
                 silent_members: vec![original_id],
             });
         }
+        if context.session.is_established()
+            && !self.can_use_epoch(context)
+            && let Some(silent_members) = self.list_awaited_sealers()
+        {
+            return Ok(SyncState::Waiting {
+                missing: 0,
+                silent_members,
+            });
+        }
         if let missing @ 1.. = self.import.count_oversized_blobs() {
             let silent_members = Vec::new();
             return Ok(SyncState::Waiting {
@@ -85,6 +94,9 @@ impl Components {
         let Some(group) = &self.group else {
             return Ok(Vec::from_iter(self.find_blocking_original()));
         };
+        if let Some(silent_ids) = self.list_awaited_sealers() {
+            return Ok(silent_ids);
+        }
         let completeness = &self.completeness;
         let mut silent_ids = match self.has_blocked_deletions() || self.adder_wait.is_some() {
             true => Vec::new(),
@@ -108,6 +120,12 @@ impl Components {
         silent_ids.sort();
         silent_ids.dedup();
         Ok(silent_ids)
+    }
+
+    /// Lists the members that this device awaits because its epoch is sealed without an entry, if it does.
+    fn list_awaited_sealers(&self) -> Option<Vec<DeviceId>> {
+        let ids = (self.membership.is_seal_unexplained()).then(|| self.list_possible_sealers());
+        ids.filter(|ids| !ids.is_empty())
     }
 
     /// Returns why this member, or copy of one, does not know which blobs exist.
