@@ -6,7 +6,7 @@
 
 **Cause.** A process checked the version only when it opened the directory. 0.4.0 cannot see packed records, so it fetched them again.
 
-**Fix.** The upgrade leaves an invalid value where 0.4.0 stores whether its link is slow, which that release decodes after each foreign commit. It then stops before its next write. A process that opens the directory still gets the message about the version. This release checks the version at each reload.
+**Fix.** The upgrade leaves an invalid value where 0.4.0 stores whether its link is slow, which that release decodes after each foreign commit. Its calls then fail, and it writes nothing. A process that opens the directory still gets the message about the version. This release checks the version at each reload.
 
 **Cost.** The old process calls the storage corrupt, although it is not. The first connection after the upgrade measures a slow link again.
 

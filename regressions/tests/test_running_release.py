@@ -26,11 +26,11 @@ def test_running_process_of_0_4_0_repeats_no_blob(root, has_trigger, timeout_s, 
     sync_devices([backup], 3)
     with Session(backup):
         send_blob(backup, b"last")
+        session.send_blob(b"own")
         wait_until(
-            lambda: session.process.poll() is not None or b"last" in session.list_blobs(), timeout_s
+            lambda: session.list_events("error") or b"last" in session.list_blobs(), timeout_s
         )
-        has_ended = session.process.poll() is not None
         session.kill_process()
 
-        assert b"secret" not in decode_blobs(phone.receive_synced_inbox())
-    assert has_ended == has_trigger
+        assert decode_blobs(phone.receive_synced_inbox()) == [b"last"]
+    assert bool(session.list_events("error")) == has_trigger

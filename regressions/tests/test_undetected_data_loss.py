@@ -90,13 +90,17 @@ def test_fork_is_reported_on_a_device_whose_mailbox_has_survived(root, has_trigg
         return phone, laptop, tablet
 
     def has_missed_tablet(group):
-        """Connects the laptop alone, which claims the entry's slot if that is lost."""
-        group[1].receive_inbox(10)
-        return len(group[1].get_status()["members"]) == 2
+        """Connects the laptop alone, and lets it claim the entry's slot if that is lost."""
+        laptop = group[1]
+        laptop.receive_inbox(10)
+        if len(laptop.get_status()["members"]) != 2:
+            return False
+        laptop.add_device(f"{laptop.name}-desktop")
+        return True
 
     groups = map_in_parallel(prepare_group, range(48))
     if has_trigger:
-        # Half of the shards survive, and about a quarter of the groups fork.
+        # Half of the shards survive, and about half of the groups fork.
         cluster.erase_nodes(*cluster.nodes[1:])
         cluster.wait_until_healthy()
     affected_groups = compress(groups, map_in_parallel(has_missed_tablet, groups))
