@@ -1,6 +1,6 @@
 # 33.7 Backups and imports of old releases are `synced` without blobs
 
-Fixed for 0.1.0. Open for a torn backup of 0.2.0.
+Fixed for 0.1.0, apart from [73.6](bug-73.6-backups-from-before-an-addition.md). Open for a torn backup of 0.2.0.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 

@@ -131,7 +131,7 @@ impl Completeness {
             Heads::Missing(..) => HeadsChange::Arrival,
             Heads::Unconfirmed(_) => HeadsChange::Confirmation,
         };
-        let silent_ids = self.list_awaited_ids();
+        let (silent_ids, is_copy) = (self.list_awaited_ids(), self.is_untraceable_copy());
         self.end_wait_for_heads(Heads::Known);
         // The members that this device awaits may answer before its drain ends.
         if !silent_ids.is_empty()
@@ -139,6 +139,9 @@ impl Completeness {
         {
             self.record_unproven_import(silent_ids);
             self.record_member_answer(peer_id);
+            if is_copy && self.unproven_import.is_none() {
+                self.record_outdated_roster();
+            }
         }
         let reported_epoch = self.stored.lost_history.map(|reported| reported.epoch);
         if let Some(lost) = lost_history.filter(|lost| Some(lost.epoch) > reported_epoch) {
@@ -168,13 +171,14 @@ impl Completeness {
             has_all_answers = awaited_ids.is_empty();
         }
         let has_direct_heads = self.has_direct_heads(heard_ids);
-        if has_all_answers
-            || has_direct_heads && matches!(state, HeadsState::Unconfirmed { is_direct: true })
-        {
-            let silent_ids = self.list_awaited_ids();
+        let is_original = matches!(state, HeadsState::Unconfirmed { is_direct: true });
+        if has_all_answers || has_direct_heads && is_original {
+            let (silent_ids, is_copy) = (self.list_awaited_ids(), self.is_untraceable_copy());
             self.end_wait_for_heads(Heads::Known);
             if !has_all_answers {
                 self.record_unproven_import(silent_ids);
+            } else if is_copy && !is_original {
+                self.record_outdated_roster();
             }
             HeadsChange::Confirmation
         } else if has_direct_heads != had_direct_heads {
@@ -209,7 +213,11 @@ impl Completeness {
     /// Returns whether these unconfirmed heads may confirm a peer's. Those of a copied directory lack what
     /// its original has received since.
     pub(super) fn can_confirm_peer(&self, heard_ids: &BTreeSet<DeviceId>) -> bool {
-        self.has_direct_heads(heard_ids) && self.stored.copy != CopyState::Untraceable
+        self.has_direct_heads(heard_ids) && !self.is_untraceable_copy()
+    }
+
+    pub(super) fn is_untraceable_copy(&self) -> bool {
+        self.stored.copy == CopyState::Untraceable
     }
 
     pub(super) fn set_epoch_trust(&mut self, trust: EpochTrust) {

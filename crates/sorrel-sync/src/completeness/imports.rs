@@ -12,6 +12,11 @@ use super::Completeness;
 use crate::base::identity::DeviceId;
 use crate::message::{LossCause, LostHistory};
 
+const SNAPSHOT_REPORT: LostHistory = LostHistory {
+    epoch: 0,
+    cause: LossCause::CopiedDirectory,
+};
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct UnprovenImport {
     /// The members of version 1 that have not answered. Empty in a group of one.
@@ -34,6 +39,18 @@ impl Completeness {
         *self.unproven_import = Some(UnprovenImport::new(silent_ids));
     }
 
+    /// Only possible copies have confirmed this copy, so all may be from before an addition. Each later device
+    /// inherits the report.
+    pub(super) fn record_outdated_roster(&mut self) {
+        self.record_unproven_import(BTreeSet::new());
+        self.stored.lost_history.get_or_insert(SNAPSHOT_REPORT);
+    }
+
+    /// Returns whether this copy and all its peers may lack a member of version 1.
+    pub fn may_lack_members(&self) -> bool {
+        self.is_untraceable_copy() || self.stored.lost_history == Some(SNAPSHOT_REPORT)
+    }
+
     /// A full status of `peer_id` has named all that it has.
     pub fn record_member_answer(&mut self, peer_id: DeviceId) {
         (self.unproven_import)
@@ -43,10 +60,7 @@ impl Completeness {
     /// Returns the report that a device inherits with these heads, until each silent member has answered.
     pub(super) fn describe_unproven_import(&self) -> Option<LostHistory> {
         let import = self.unproven_import.as_ref()?;
-        (!import.silent_ids.is_empty()).then_some(LostHistory {
-            epoch: 0,
-            cause: LossCause::CopiedDirectory,
-        })
+        (!import.silent_ids.is_empty()).then_some(SNAPSHOT_REPORT)
     }
 
     /// Returns true once for each unproven import.

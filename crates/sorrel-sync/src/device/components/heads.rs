@@ -50,6 +50,8 @@ impl Components {
         if matches!(change, HeadsChange::Arrival | HeadsChange::Confirmation) {
             self.reader.checkpoint.handle_heads(source.epoch);
             self.repeat_drain_steps();
+            // This status may have proven a copy's roster.
+            self.record_imported_answer(sender);
         }
         match change {
             HeadsChange::None => {}

@@ -66,7 +66,9 @@ impl Components {
         self.completeness.record_member_answer(sender);
         let holder_id = self.roster.get_holder_id(sender);
         self.import.later_entries.record_answer(holder_id);
-        if self.completeness.awaits_confirmation(sender) || self.roster.was_member(holder_id, 0) {
+        if (self.completeness.awaits_confirmation(sender) || self.roster.was_member(holder_id, 0))
+            && !self.completeness.may_lack_members()
+        {
             self.import.join_requests.stop_reading();
         }
     }

@@ -253,6 +253,26 @@ fn two_devices_confirm_each_other_beside_a_dormant_member_unless_both_are_copies
     }
 }
 
+/// Bug 73.6.
+#[test]
+fn copies_from_before_an_addition_report_a_loss_and_add_that_member() {
+    let ([first, second, third], relay) = ([1, 2, 3].map(create_identity), &mut Default::default());
+    let mut entries = found_group(&[&first, &second]);
+    let [mut first_copy, mut second_copy] =
+        [&first, &second].map(|owner| upgrade_directory(relay, owner, &entries, true));
+    relay.run_devices(&mut [&mut first_copy, &mut second_copy]);
+    for process in [&mut first_copy, &mut second_copy] {
+        assert!(is_synced(process));
+        assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
+    }
+
+    entries.push(sign_add(&second, &third));
+    let mut added = upgrade_device(relay, &third, &entries);
+    first_copy.device.request_sync();
+
+    assert_one_group(relay, &mut [&mut added, &mut first_copy, &mut second_copy]);
+}
+
 /// Bug 33.7. All three may be snapshots that lack the blobs of the dormant member.
 #[test]
 fn passes_snapshot_report_on_until_the_dormant_member_has_answered() {
