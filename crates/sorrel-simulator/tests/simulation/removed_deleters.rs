@@ -214,10 +214,10 @@ fn dormant_member_applies_the_sent_deletion_of_a_former_member_alone() {
     }
 }
 
-/// Three backups lack the heads. The last has got no copy of the deletion, and is the first to end its wait.
+/// Three backups lack the heads. The last has got no copy of the deletion. It or the recipient is the first to end its wait.
 #[test]
 fn applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
-    for latency_ms in [10, 20, 100, 1000] {
+    for is_remover_first in [false, true] {
         let mut simulation = Simulation::from_seed(2);
         let [original] = simulation.create_group();
         let blobs = send_until_sent(&mut simulation, original, 3);
@@ -228,15 +228,19 @@ fn applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
         simulation.run_for(MINUTE);
         simulation.set_presence(recipient, Presence::Asleep);
         simulation.delete_blobs(deleter, &blobs);
-        simulation.run_for(MINUTE);
+        // The deleter's next status would name the deletion.
+        simulation.run_for(if is_remover_first { SECOND / 2 } else { MINUTE });
         let change_id = simulation.request_departure(deleter, true).unwrap();
         assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
+        // The remover would read the original's copy.
+        simulation.delete_cells(original, 2);
         let remover = simulation.restore_backup(&backup);
+        // A slow remover gets the recipient's status before it sends its own.
         let link = LinkProperties {
-            latency: latency_ms * SECOND / 1000,
+            latency: SECOND / if is_remover_first { 2 } else { 50 },
             ..LinkProperties::default()
         };
-        simulation.set_link(recipient, link);
+        simulation.set_link(remover, link);
         simulation.set_presence(recipient, Presence::Online);
         simulation.run_for(MINUTE);
 
