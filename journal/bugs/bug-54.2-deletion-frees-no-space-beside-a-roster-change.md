@@ -4,8 +4,10 @@
 
 **Symptom.** Retained blobs fill a phone. The laptop adds a device and then deletes them, or deletes them and then leaves. Every `recv` of the phone fails.
 
-**Cause.** By reading: a pass reads only the oldest undrained mailbox, and a former member's deletion leaves the quarantine only after a drain, which needs the space.
+**Cause.** A pass read only the oldest undrained mailbox, and a former member's deletion left the quarantine only after a drain, which needs the space.
 
-**Fix.** Open. A pass that drops records would have to read the statuses and deletions of all mailboxes, and check former senders at its end.
+**Fix.** A pass reads the mailboxes of all epochs, and ends with an *interim check* of former members. That check discards nothing. It admits a deletion that a witness has forwarded or acknowledged, that the [marker snapshot](../decisions/deletion-quarantine.md#deletion-markers) has, or whose sender has left.
 
-**Test.** `test_full_devices_after_roster_changes.py`, an expected failure.
+**Cost.** One slot read in such a pass. A full device applies the deletion of a device that has left even if the members' heads lack it, unless a `remove` has claimed its snapshot. A pass drops the records between deletions, so each pass frees only those that are marked or adjacent to a head. It stays full if the author or the remover runs 0.4.0, and a dropped blob follows the deletion.
+
+**Test.** `test_full_devices_after_roster_changes.py`, and `full_device_applies_the_deletion_of_a_former_member` in the simulator's tests.

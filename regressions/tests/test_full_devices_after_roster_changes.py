@@ -14,9 +14,7 @@ from harness.processes import MIB, SETUP_TIMEOUT_S, wait_until
 TIMEOUT_OPTION = f"--timeout={SETUP_TIMEOUT_S}s"
 
 
-@pytest.mark.parametrize(
-    "change", ["add", pytest.param("leave", marks=pytest.mark.known_issue("54.2"))]
-)
+@pytest.mark.parametrize("change", ["add", "leave"])
 def test_deletion_frees_a_full_device_beside_a_roster_change(root, has_trigger, timeout_s, change):
     """The phone has 28 MiB of retained blobs, and no room for the next one in its mailbox."""
     laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")

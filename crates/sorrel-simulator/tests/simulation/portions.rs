@@ -296,6 +296,42 @@ fn passes_the_deletion_of_a_former_member_while_the_other_holder_sleeps() {
 }
 
 /// Bug 31.4. The deletion has several cells, and follows blobs that do not fit.
+/// The tablet acknowledges a blob that follows the deletion, and that the full laptop drops.
+#[test]
+fn full_device_applies_the_deletion_of_a_former_member() {
+    for has_left in [false, true] {
+        let mut simulation = Simulation::from_seed(1);
+        let [author, tablet, laptop] = simulation.create_group();
+        let mut send_note = |index| simulation.try_replace_blobs(author, &[index; 6000], &[], true);
+        let notes = Vec::from_iter((0..200).map(|index| send_note(index).unwrap()));
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let mut blobs = simulation.send_blobs(author, 60, 6000);
+        simulation.delete_blobs(author, &notes);
+        simulation.run_for(MINUTE);
+        blobs.extend(simulation.send_blobs(author, 2, 6000));
+        simulation.run_for(MINUTE);
+        if has_left {
+            let change_id = simulation.request_departure(author, true).unwrap();
+            assert_eq!(simulation.wait_for_change(author, change_id), Ok(()));
+        } else {
+            simulation.force_removal(tablet, author);
+        }
+        simulation.run_for(MINUTE);
+        simulation.set_presence(tablet, Presence::Asleep);
+
+        simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(10 * MINUTE);
+
+        assert_eq!(
+            simulation.list_shown_blobs(laptop),
+            blobs,
+            "has_left={has_left}"
+        );
+    }
+}
+
 #[test]
 fn device_that_retained_blobs_have_filled_gets_their_deletion() {
     for seed in 0..4 {

@@ -25,6 +25,8 @@ pub(crate) struct Quarantine {
     /// The deletions of members from before the end of the drain have left. Later ones count as in flight.
     pub is_backlog_checked: bool,
     gap_state: Option<(u64, u64)>,
+    /// The number of arrivals and the epoch at this process's last interim check of former members.
+    interim_state: Option<(u64, u64)>,
     /// An entry has left since [`Self::take_shrinkage`].
     has_shrunk: bool,
 }
@@ -123,6 +125,14 @@ impl Quarantine {
 
     pub fn remove_removal_target(&mut self, id: DeviceId) {
         (self.stored.removal_targets.get_or_insert_default()).retain(|&other| other != id);
+    }
+
+    pub fn has_interim_check(&self, epoch: u64) -> bool {
+        self.interim_state == Some((self.stored.next_index, epoch))
+    }
+
+    pub fn record_interim_check(&mut self, epoch: u64) {
+        self.interim_state = Some((self.stored.next_index, epoch));
     }
 
     /// Returns whether a deletion has arrived, or `missing_count` has changed, since the last call.

@@ -40,10 +40,18 @@ struct FormerEntry {
     senders: Vec<DeviceId>,
     /// It is undecided, and its sender has no snapshot.
     accepts_heard_head: bool,
-    /// It is undecided, and its sender has a snapshot.
+    /// The snapshot of its sender is read, and the relay has lost nothing.
     accepts_marked_head: bool,
     /// The snapshot of its sender or its author has its marker.
     is_marked: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FormerCheck {
+    /// The device lacks the heads, or the space for a drain. It infers nothing from a missing status, and discards nothing.
+    Interim,
+    /// It has the heads, and all mailboxes are drained.
+    Final,
 }
 
 /// What shows that a record was signed before the removal of its author.
@@ -86,8 +94,8 @@ impl Components {
     /// Stores or discards the quarantined deletions whose check has ended.
     pub(super) fn resolve_quarantine(&mut self, context: &mut Context) -> StorageResult {
         let has_read_cells = self.has_read_cells(context);
-        let is_former_check_due = has_read_cells && self.completeness.has_heads();
-        if !is_former_check_due || !self.is_epoch_proven() {
+        let former_check = self.select_former_check(context);
+        if former_check.is_none() {
             self.evidence_reads.clear();
         }
         if !self.is_epoch_proven() {
@@ -115,8 +123,14 @@ impl Components {
                 self.admit_deletions(sender, |_, deletion| deletion.index < end_index, context)?;
             }
         }
-        if is_former_check_due && self.resolve_former_senders(former_senders, context)? {
-            (self.quarantine).record_announcement(0, self.roster.get_epoch().unwrap_or(0));
+        if let Some(check) = former_check
+            && self.resolve_former_senders(former_senders, check, context)?
+        {
+            let epoch = self.roster.get_epoch().unwrap_or(0);
+            match check {
+                FormerCheck::Final => self.quarantine.record_announcement(0, epoch),
+                FormerCheck::Interim => self.quarantine.record_interim_check(epoch),
+            }
         }
         if self.quarantine.take_shrinkage() {
             self.history.listed_hashes =
@@ -125,6 +139,23 @@ impl Components {
         }
         self.quarantine.is_backlog_checked |= has_read_cells && !self.has_unchecked_deletions();
         Ok(())
+    }
+
+    /// Returns the check of former members' deletions that this commit runs.
+    pub(super) fn select_former_check(&self, context: &Context) -> Option<FormerCheck> {
+        let has_read_cells = self.has_read_cells(context);
+        let mut senders = self.quarantine.get_senders().keys();
+        let is_interim_due = senders.any(|&id| !self.roster.is_member(id))
+            && !(self.quarantine).has_interim_check(self.roster.get_epoch().unwrap_or(0))
+            && (has_read_cells
+                || context.status_pass.is_running()
+                    && self.reader.has_read_statuses()
+                    && self.can_use_epoch(context));
+        let check = match has_read_cells && self.completeness.has_heads() {
+            true => Some(FormerCheck::Final),
+            false => is_interim_due.then_some(FormerCheck::Interim),
+        };
+        check.filter(|_| self.is_epoch_proven())
     }
 
     /// Defers each gap that later records wait for, and that has only deletions whose check cannot end yet, and the
@@ -244,13 +275,14 @@ impl Components {
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
     }
 
-    /// Empties the quarantine of `senders`, which are no members. All mailboxes are drained. Returns false while it
-    /// waits for evidence.
+    /// Runs `check` on the deletions of `senders`, which are no members. Returns false while it waits for evidence.
     fn resolve_former_senders(
         &mut self,
         senders: BTreeMap<DeviceId, SenderState>,
+        check: FormerCheck,
         context: &mut Context,
     ) -> StorageResult<bool> {
+        let is_final = check == FormerCheck::Final;
         let (mut device_ids, mut adder_id) = (BTreeSet::new(), None);
         if !senders.is_empty() {
             let first_epoch = self.roster.get_first_epoch();
@@ -264,7 +296,7 @@ impl Components {
                 let may_be_pushed =
                     Some(sender) == adder_id && deletion.epoch == self.roster.get_first_epoch();
                 if !self.is_witness(sender, author)
-                    && (may_be_pushed || self.is_undecided((sender, state), &deletion))
+                    && (may_be_pushed || !is_final || self.is_undecided((sender, state), &deletion))
                 {
                     // A copy also uploads the deletions of its earlier IDs.
                     device_ids.insert(sender);
@@ -280,14 +312,19 @@ impl Components {
             BTreeMap::from_iter(reads.filter_map(|(&id, read)| Some((id, read.markers.as_ref()?))));
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
-            let precedes_commit =
-                !state.follows_relay_loss && !self.is_removal_announced(sender, u64::MAX);
+            let precedes_commit = is_final
+                && !state.follows_relay_loss
+                && !self.is_removal_announced(sender, u64::MAX);
+            // Such a pass lacks the records between a deletion and a head.
+            let lacks_path = context.status_pass.drops_records() && !state.follows_relay_loss;
             let has_left = evidence.get(&sender).is_some_and(|read| read.has_left);
             let is_valid = |components: &Self, deletion: &QuarantinedDeletion| {
                 components.is_witness(sender, deletion.record.id.author)
                     || !snapshots.contains_key(&sender)
                         && (precedes_commit
-                            || has_left && components.is_undecided((sender, state), deletion))
+                            || has_left
+                                && (lacks_path
+                                    || components.is_undecided((sender, state), deletion)))
             };
             self.admit_deletions(sender, is_valid, context)?;
         }
@@ -303,10 +340,10 @@ impl Components {
                     .iter()
                     .filter_map(|id| snapshots.get(id))
                     .any(|markers| markers.contains(&marker));
-                if self.is_undecided((sender, state), &deletion) {
-                    entry.accepts_heard_head |= !snapshots.contains_key(&sender);
-                    entry.accepts_marked_head |= snapshots.contains_key(&sender);
-                }
+                let has_snapshot = snapshots.contains_key(&sender);
+                entry.accepts_heard_head |=
+                    is_final && !has_snapshot && self.is_undecided((sender, state), &deletion);
+                entry.accepts_marked_head |= has_snapshot && !state.follows_relay_loss;
             }
         }
         if let Some(read) = adder_id.and_then(|id| evidence.get(&id)) {
@@ -317,7 +354,7 @@ impl Components {
             || self.admit_named_deletions(&mut entries, HeadKind::Heard, context)?
             || self.admit_named_deletions(&mut entries, HeadKind::Marked, context)?
         {}
-        for (id, entry) in entries {
+        for (id, entry) in entries.into_iter().filter(|_| is_final) {
             for sender in entry.senders {
                 (self.quarantine).take_deletion(sender, id, &mut context.database)?;
             }

@@ -31,7 +31,9 @@ impl Components {
             if self.must_upload_in_pass(context) {
                 self.end_writes(&group, false, context)?;
             }
-            if (self.outbox.is_busy() || self.has_unchecked_deletions())
+            if (self.outbox.is_busy()
+                || self.has_unchecked_deletions()
+                || self.select_former_check(context).is_some())
                 && context.status_pass.may_await_uploads(now)
             {
                 return Ok(());
