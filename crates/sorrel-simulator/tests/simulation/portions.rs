@@ -296,7 +296,7 @@ fn passes_the_deletion_of_a_former_member_while_the_other_holder_sleeps() {
 }
 
 /// Bug 31.4. The deletion has several cells, and follows blobs that do not fit.
-/// The tablet acknowledges a blob that follows the deletion, and that the full laptop drops.
+/// The tablet acknowledges the blobs that follow each deletion, and that the full laptop drops.
 #[test]
 fn full_device_applies_the_deletion_of_a_former_member() {
     for has_left in [false, true] {
@@ -308,6 +308,9 @@ fn full_device_applies_the_deletion_of_a_former_member() {
         simulation.set_presence(laptop, Presence::Asleep);
         let mut blobs = simulation.send_blobs(author, 60, 6000);
         simulation.delete_blobs(author, &notes);
+        simulation.run_for(MINUTE);
+        blobs.extend(simulation.send_blobs(author, 2, 6000));
+        simulation.delete_blobs(author, &[blobs.remove(0)]);
         simulation.run_for(MINUTE);
         blobs.extend(simulation.send_blobs(author, 2, 6000));
         simulation.run_for(MINUTE);

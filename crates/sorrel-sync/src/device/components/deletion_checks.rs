@@ -148,9 +148,7 @@ impl Components {
         let is_interim_due = senders.any(|&id| !self.roster.is_member(id))
             && !(self.quarantine).has_interim_check(self.roster.get_epoch().unwrap_or(0))
             && (has_read_cells
-                || context.status_pass.is_running()
-                    && self.reader.has_read_statuses()
-                    && self.can_use_epoch(context));
+                || context.status_pass.is_running() && self.reader.has_read_statuses());
         let check = match has_read_cells && self.completeness.has_heads() {
             true => Some(FormerCheck::Final),
             false => is_interim_due.then_some(FormerCheck::Interim),

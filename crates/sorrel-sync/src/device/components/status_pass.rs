@@ -14,7 +14,10 @@ impl Components {
     /// Ends a pass that has read the mailboxes, unless it waits for own uploads, for the check of a deletion or for answers.
     pub(super) fn finish_status_pass(&mut self, context: &mut Context) -> StorageResult {
         let now = context.timers.get_now();
-        if !context.status_pass.drops_records() && self.reassembly.has_joinable_fragments(context) {
+        if !context.status_pass.drops_records() && self.reassembly.has_joinable_fragments(context)
+            || self.select_former_check(context).is_some()
+                && context.status_pass.may_await_uploads(now)
+        {
             return Ok(());
         } else if let Some(deadline) = context.status_pass.get_answer_deadline() {
             if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
@@ -31,9 +34,7 @@ impl Components {
             if self.must_upload_in_pass(context) {
                 self.end_writes(&group, false, context)?;
             }
-            if (self.outbox.is_busy()
-                || self.has_unchecked_deletions()
-                || self.select_former_check(context).is_some())
+            if (self.outbox.is_busy() || self.has_unchecked_deletions())
                 && context.status_pass.may_await_uploads(now)
             {
                 return Ok(());
