@@ -8,6 +8,6 @@
 
 **Fix.** A pass reads the mailboxes of all epochs, and ends with an *interim check* of former members. That check discards nothing. It admits a deletion that a witness has forwarded or acknowledged, that the [marker snapshot](../decisions/deletion-quarantine.md#deletion-markers) has, or whose sender has left.
 
-**Cost.** One slot read in such a pass. A full device applies the deletion of a device that has left even if the members' heads lack it, unless a `remove` has claimed its snapshot. A pass drops the records between deletions, so each pass frees only those that are marked or adjacent to a head. It stays full if the author or the remover runs 0.4.0, and a dropped blob follows the deletion.
+**Cost.** One slot read in such a pass. A full device applies the deletion of a device that has left even if the members' heads lack it, unless a `remove` has claimed its snapshot. The deletion of a removed device still needs the space for a drain if that device or its remover runs 0.4.0, and a dropped blob follows the deletion.
 
 **Test.** `test_full_devices_after_roster_changes.py`, and `full_device_applies_the_deletion_of_a_former_member` in the simulator's tests.

@@ -310,7 +310,7 @@ fn full_device_applies_the_deletion_of_a_former_member() {
         simulation.delete_blobs(author, &notes);
         simulation.run_for(MINUTE);
         blobs.extend(simulation.send_blobs(author, 2, 6000));
-        simulation.delete_blobs(author, &[blobs.remove(0)]);
+        simulation.delete_blobs(author, &[blobs.pop().unwrap()]);
         simulation.run_for(MINUTE);
         blobs.extend(simulation.send_blobs(author, 2, 6000));
         simulation.run_for(MINUTE);

@@ -21,6 +21,11 @@ fn count_stored_blobs(simulation: &mut Simulation, device: DeviceHandle) -> usiz
     (entries.filter(|entry| matches!(entry.content, InboxContent::Blob { .. }))).count()
 }
 
+fn count_deletions(simulation: &mut Simulation, device: DeviceHandle) -> usize {
+    let entries = simulation.read_stored_inbox(device).into_iter();
+    (entries.filter(|entry| matches!(entry.content, InboxContent::Deletion { .. }))).count()
+}
+
 #[test]
 fn erases_nothing_after_the_relay_has_lost_the_removal() {
     let (mut simulation, [phone, stolen, laptop], blobs) = create_family(1);
@@ -181,10 +186,31 @@ fn dormant_member_applies_each_sent_deletion_after_a_removal_without_the_heads()
     simulation.set_presence(laptop, Presence::Online);
     wait_until_synced(&mut simulation, laptop);
 
-    let entries = simulation.read_stored_inbox(laptop).into_iter();
-    let deletions = entries.filter(|entry| matches!(entry.content, InboxContent::Deletion { .. }));
-    assert_eq!(deletions.count(), blobs.len() - 1);
+    assert_eq!(count_deletions(&mut simulation, laptop), blobs.len() - 1);
     wake_and_converge(&mut simulation);
+}
+
+#[test]
+fn marked_deletion_proves_earlier_ones_across_a_gap() {
+    let mut simulation = Simulation::from_seed(9);
+    let [laptop, phone] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 3);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    for blob in &blobs {
+        simulation.delete_blobs(phone, &[*blob]);
+        let later = send_until_sent(&mut simulation, phone, 1);
+        simulation.damage_cell(laptop, later[0]);
+    }
+    simulation.destroy(phone);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+    simulation.force_removal(copy, phone);
+
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(count_deletions(&mut simulation, laptop), blobs.len());
 }
 
 #[test]
@@ -247,8 +273,7 @@ fn applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
         simulation.force_removal(remover, original);
         wake_and_converge(&mut simulation);
 
-        let mut entries = simulation.read_stored_inbox(recipient).into_iter();
-        assert!(entries.any(|entry| matches!(entry.content, InboxContent::Deletion { .. })));
+        assert_eq!(count_deletions(&mut simulation, recipient), 1);
     }
 }
 

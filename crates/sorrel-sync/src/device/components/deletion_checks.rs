@@ -37,6 +37,8 @@ const MAX_BATCH_COUNT: usize = 16;
 #[derive(Default)]
 struct FormerEntry {
     parent: Position,
+    /// Its directory has signed that deletion earlier.
+    previous_id: Option<RecordId>,
     senders: Vec<DeviceId>,
     /// It is undecided, and its sender has no snapshot.
     accepts_heard_head: bool,
@@ -332,6 +334,7 @@ impl Components {
             while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
                 let entry = entries.entry(deletion.record.id).or_default();
                 entry.parent = deletion.record.header.parent;
+                entry.previous_id = DeletionList::decode(&deletion.payload).find_previous_id();
                 entry.senders.push(sender);
                 let marker = derive_deletion_marker(deletion.record.id);
                 entry.is_marked |= [sender, deletion.record.id.author]
@@ -417,6 +420,9 @@ impl Components {
                 let mut ids = self
                     .history
                     .list_unapplied_deletions(&mut context.database)?;
+                for id in ids.clone() {
+                    ids.extend(DeletionList::load(id, &mut context.database)?.find_previous_id());
+                }
                 ids.extend(
                     entries
                         .iter()
@@ -454,9 +460,9 @@ impl Components {
         kind: HeadKind,
         context: &mut Context,
     ) -> StorageResult<bool> {
-        let heads = self.list_heads(entries, kind, context)?;
+        let mut heads = self.list_heads(entries, kind, context)?;
         let (entry_count, mut visited_ids) = (entries.len(), BTreeSet::new());
-        for (lost_seq, mut id) in heads {
+        while let Some((lost_seq, mut id)) = heads.pop_first() {
             while id.position.seq > lost_seq && visited_ids.insert(id) {
                 let parent = match entries.entry(id) {
                     Entry::Occupied(entry) => {
@@ -467,6 +473,7 @@ impl Components {
                             HeadKind::Marked => entry.get().accepts_marked_head,
                         };
                         if is_accepted {
+                            heads.extend(entry.get().previous_id.map(|id| (0, id)));
                             for sender in entry.remove().senders {
                                 self.store_deletions(sender, &[id], context)?;
                             }
