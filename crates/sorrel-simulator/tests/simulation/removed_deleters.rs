@@ -199,9 +199,10 @@ fn marked_deletion_proves_earlier_ones_across_a_gap() {
     let backup = simulation.take_backup(phone);
     simulation.set_presence(laptop, Presence::Asleep);
     for blob in &blobs {
+        let damaged = send_until_sent(&mut simulation, phone, 1);
+        simulation.damage_cell(laptop, damaged[0]);
         simulation.delete_blobs(phone, &[*blob]);
-        let later = send_until_sent(&mut simulation, phone, 1);
-        simulation.damage_cell(laptop, later[0]);
+        simulation.run_for(SECOND);
     }
     simulation.destroy(phone);
     let copy = simulation.restore_backup(&backup);
