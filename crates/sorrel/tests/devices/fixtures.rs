@@ -12,7 +12,8 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel_client::{
-    Client, ClientOptions, DeviceConfig, SqliteStorage, StorageKey, StorageOptions, SyncPhase,
+    Client, ClientOptions, DeviceConfig, InboxContent, InboxEntry, LossCause, SqliteStorage,
+    StorageKey, StorageOptions, SyncPhase,
 };
 use sorrel_fixtures::{Fixtures, read_files, write_files};
 use sorrel_net::config::load_toml;
@@ -193,6 +194,26 @@ async fn run_key_rotation_step(directory: &Path, step: &str) {
     assert!(output.status.success(), "{output:?}");
 }
 
+/// Waits for `blob_count` blobs, and returns them with their numbers. Both devices of the fixture are copies,
+/// which may be from before an addition, so the inbox may also have one report of that.
+async fn wait_for_blobs(client: &Client, blob_count: usize) -> Vec<(u64, Bytes)> {
+    let mut entries = wait_for_entries(client, blob_count).await;
+    let cause = LossCause::CopiedDirectory;
+    let is_report = |entry: &InboxEntry| entry.content == InboxContent::LostHistory { cause };
+    if let Some(index) = entries.iter().position(is_report) {
+        entries = wait_for_entries(client, blob_count + 1).await;
+        entries.remove(index);
+    }
+    Vec::from_iter(entries.into_iter().map(|entry| match entry.content {
+        InboxContent::Blob { seq, data, .. } => (seq, data),
+        content => panic!("expected a blob, found content={content:?}"),
+    }))
+}
+
+fn number_blobs(blobs: &[Bytes]) -> Vec<(u64, Bytes)> {
+    (1..).zip(blobs.iter().cloned()).collect()
+}
+
 #[tokio::main]
 async fn run_deployment(directory: &Path) {
     let cluster_directory = directory.join("cluster");
@@ -201,10 +222,14 @@ async fn run_deployment(directory: &Path) {
 
     // The phone is still closed, so it cannot repair what the relay has lost.
     let laptop = open_device(directory, ENCRYPTED_DEVICE, &cluster).await;
-    assert_inbox_becomes(&laptop, &phone_blobs[..3]).await;
+    assert_eq!(
+        wait_for_blobs(&laptop, 3).await,
+        number_blobs(&phone_blobs[..3])
+    );
     let phone = open_device(directory, PLAIN_DEVICE, &cluster).await;
-    assert_inbox_becomes(&laptop, &phone_blobs).await;
-    assert_inbox_becomes(&phone, &[LAPTOP_BLOB]).await;
+    let mut expected = number_blobs(&phone_blobs);
+    assert_eq!(wait_for_blobs(&laptop, 5).await, expected);
+    assert_eq!(wait_for_blobs(&phone, 1).await, [(1, LAPTOP_BLOB)]);
     for (client, last_seq) in [(&phone, 5), (&laptop, 1)] {
         run_with_timeout(client.wait_until_delivered(last_seq))
             .await
@@ -241,7 +266,11 @@ async fn run_deployment(directory: &Path) {
         .add_device(tablet.get_link_code().unwrap())
         .await
         .unwrap();
-    assert_inbox_set_becomes(&tablet, &[&phone_blobs[..], &[LAPTOP_BLOB]].concat()).await;
+    let mut blobs = wait_for_blobs(&tablet, 6).await;
+    expected.push((1, LAPTOP_BLOB));
+    blobs.sort();
+    expected.sort();
+    assert_eq!(blobs, expected);
 }
 
 #[test]

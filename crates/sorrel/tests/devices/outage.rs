@@ -115,19 +115,21 @@ async fn stores_and_delivers_once_what_a_sender_replays_after_a_cold_restart() {
     relay.cluster.wait_until_healthy().await.unwrap();
 
     let gateways = relay.cluster.get_manifest().gateways;
-    let count_attempt_causes = async || {
-        let connection_count =
-            (proxy.traffic.connection_count).load(std::sync::atomic::Ordering::Relaxed);
-        connection_count + sum_samples(&gateways, "sorrel_gateway_failed_writes_total").await
-    };
-    let previous_count = count_attempt_causes().await;
+    let count_connections =
+        || (proxy.traffic.connection_count).load(std::sync::atomic::Ordering::Relaxed);
+    let count_failed_writes =
+        async || sum_samples(&gateways, "sorrel_gateway_failed_writes_total").await;
+    let previous_count = count_connections() + count_failed_writes().await;
     let sender = open_client(&sender_path).await;
     run_with_timeout(sender.flush()).await.unwrap();
     let counters = sender.watch_progress().borrow().counters;
     // Each blob is uploaded once, and again only after a failed write or on a further connection.
     assert!(counters.data_cells_appended >= BLOB_COUNT);
+    let connection_count = count_connections();
+    // The gateways publish their metrics with a delay.
     wait_until(async || {
-        counters.data_cells_appended <= BLOB_COUNT * (count_attempt_causes().await - previous_count)
+        let attempt_count = connection_count + count_failed_writes().await - previous_count;
+        counters.data_cells_appended <= BLOB_COUNT * attempt_count
     })
     .await;
     wait_until(async || count_cells("duplicate_cells_total").await >= 3 * BLOB_COUNT).await;
