@@ -32,7 +32,6 @@ fn rejects_the_removal_of_the_only_holder_of_deferred_history() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 21.220")]
 fn new_device_counts_no_blob_as_exclusive_that_every_member_has_received() {
     let mut simulation = Simulation::from_seed(2);
     let [author, dormant_device] = simulation.create_group();
@@ -47,7 +46,28 @@ fn new_device_counts_no_blob_as_exclusive_that_every_member_has_received() {
 
     let exclusive_count = simulation.get_status(new_device).exclusive_count;
 
-    assert_eq!(exclusive_count, 0, "known issue: 21.220");
+    assert_eq!(exclusive_count, 0);
+}
+
+#[test]
+fn new_device_leaves_beside_a_dormant_member_and_a_pruner() {
+    let mut simulation = Simulation::from_seed(5);
+    let [author, pruner, dormant_device] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 5);
+    simulation.run_sessions(DAY, 2);
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let new_device = simulation.add_device(author);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(
+        [author, pruner].map(|device| simulation.prune(device)),
+        [5, 5]
+    );
+    simulation.force_removal(pruner, author);
+    simulation.run_sessions(DAY, 2);
+
+    let change_id = simulation.request_departure(new_device, false).unwrap();
+
+    assert_eq!(simulation.wait_for_change(new_device, change_id), Ok(()));
 }
 
 #[test]

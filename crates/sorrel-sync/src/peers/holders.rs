@@ -24,6 +24,7 @@ use crate::base::identity::DeviceId;
 use crate::base::storage::StorageResult;
 use crate::changes::Changes;
 use crate::history::{BranchId, History, Stream};
+use crate::message::Receipts;
 use crate::peers::peer_table::{PeerHoldings, PeerTable, ReportedBranch, ReportedSeqs};
 use crate::roster::Roster;
 
@@ -271,7 +272,7 @@ impl<'a> Holders<'a> {
                 let mut lacked = safe.clone();
                 subtract(
                     &mut lacked,
-                    self.list_surely_received(history, id, member_id),
+                    self.list_proven_receipts(history, id, member_id),
                 );
                 if !lacked.is_empty() {
                     subtract(
@@ -424,6 +425,42 @@ impl<'a> Holders<'a> {
             true => self.list_received(history, id, device_id),
             false => Seqs::new(),
         }
+    }
+
+    /// Like [`Self::list_surely_received`]. While its losses are unknown, the word of the other members counts.
+    fn list_proven_receipts(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
+        match self.get_members()[&device_id].has_reported_losses {
+            true => self.list_received(history, id, device_id),
+            false => Seqs::from_iter(self.peers.iterate_received_seqs(device_id, id, history)),
+        }
+    }
+
+    /// Describes what the members that have been silent since `peer_id` joined have received of the branch `id`.
+    pub fn describe_receipts(
+        &self,
+        history: &History,
+        id: BranchId,
+        peer_id: DeviceId,
+    ) -> Option<Receipts> {
+        let first_epoch = Some(self.get_members().get(&peer_id)?.first_epoch);
+        let (mut after_seq, mut member_bits) = (history.find_unreceived_seq(id), 0);
+        for (index, (member_id, _)) in self.roster.iterate_members().enumerate() {
+            if let Some(member) = self.get_members().get(&member_id)
+                && member_id != peer_id
+                && member.holdings.map(|holdings| holdings.epoch) < first_epoch
+            {
+                let seq = history.get_watermarks(id, member_id).acknowledged;
+                let start_seq =
+                    find_run_start(&self.list_surely_received(history, id, member_id), seq);
+                if start_seq < seq {
+                    (after_seq, member_bits) = (after_seq.max(start_seq), member_bits | 1 << index);
+                }
+            }
+        }
+        (member_bits != 0).then_some(Receipts {
+            after_seq,
+            member_bits,
+        })
     }
 
     /// Like [`Self::list_surely_received`], without the blobs that only an aggregate names.

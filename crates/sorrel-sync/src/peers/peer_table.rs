@@ -1,5 +1,6 @@
 //! One record for each peer: when it was heard from, and what its last full status has said.
 
+mod receipts;
 mod report;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::time::SystemTime;
 
 use minicbor::{Decode, Encode};
 
+pub(crate) use self::receipts::ReportedReceipts;
 pub(crate) use self::report::{PeerHeads, PeerHoldings, PeerReport, ReportedBranch, ReportedSeqs};
 use crate::base::database::{Cached, Database, Direction, Key, Table};
 use crate::base::encoding::Tagged;

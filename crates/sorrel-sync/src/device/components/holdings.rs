@@ -29,6 +29,14 @@ impl Components {
             self.replace_statements(sender, (&status.report, inventory), context)?;
             self.peers
                 .apply_holdings(sender, status, &self.history, &mut context.database)?;
+            let member_ids =
+                (self.roster.iterate_members_of(status.report.epoch)).map(|(id, _)| id);
+            (self.peers).apply_receipts(
+                &status.report,
+                member_ids,
+                &self.history,
+                &mut context.database,
+            )?;
         }
         self.repair.record_new_holdings();
         Ok(())

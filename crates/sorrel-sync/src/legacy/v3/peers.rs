@@ -58,6 +58,7 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
             silent_since: peer.silent_since,
             probe_count: peer.probe_count,
             report: PeerReport {
+                receipts: None,
                 inventory_epoch: peer.inventory_epoch,
                 heads,
                 holdings: holdings.peers.remove(&device_id),

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::PeerTable;
+use super::{PeerTable, ReportedReceipts};
 use crate::base::database::Database;
-use crate::base::encoding::positional;
+use crate::base::encoding::{optional_positional, positional};
 use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId};
 use crate::base::storage::StorageResult;
@@ -40,6 +40,10 @@ pub(crate) struct PeerReport {
     /// Its newest full status of the current epoch has asked for the queued records too.
     #[n(5)]
     pub requests_heads: bool,
+    /// What other members have said that it has received, until its next full status.
+    #[cbor(n(6), with = "optional_positional", has_nil)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    pub receipts: Option<ReportedReceipts>,
 }
 
 /// Whether a peer knows which blobs exist.
@@ -181,6 +185,7 @@ impl PeerTable {
         database: &mut Database,
     ) -> StorageResult {
         let report = self.get_report_mut(sender);
+        report.receipts = None;
         let Some(trailer) = (status.inventory.as_ref()).and_then(|inventory| inventory.recovery)
         else {
             report.holdings = None;
@@ -250,18 +255,18 @@ impl PeerTable {
             let stream = peer.streams.get_mut(&id.author).expect("it was listed");
             stream.branches[index].index = Some(id.index);
         }
-        Ok(())
+        self.locate_receipts(authors, history, database)
     }
 
     fn get_heads(&self, peer_id: DeviceId) -> Option<PeerHeads> {
         self.get_report(peer_id)?.heads
     }
 
-    fn get_report(&self, device_id: DeviceId) -> Option<&PeerReport> {
+    pub(super) fn get_report(&self, device_id: DeviceId) -> Option<&PeerReport> {
         Some(&self.records.get(&device_id)?.report)
     }
 
-    fn get_report_mut(&mut self, peer_id: DeviceId) -> &mut PeerReport {
+    pub(super) fn get_report_mut(&mut self, peer_id: DeviceId) -> &mut PeerReport {
         &mut self.get_peer_mut(peer_id).report
     }
 }
