@@ -1,5 +1,6 @@
 """A browser's device keeps the native promises about restores and full disks."""
 
+import json
 import os
 import shutil
 import socket
@@ -13,6 +14,7 @@ from harness.browser import (
     start_browser_pair,
     sync_browser_device,
 )
+from harness.cluster import Cluster
 from harness.devices import Device, Session, decode_blobs, sync_devices
 from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, SETUP_TIMEOUT_S, require
@@ -75,3 +77,32 @@ def test_browser_frees_space_after_another_program_has_filled_the_disk(root, has
     )
 
     assert result == "freed"
+
+
+@pytest.mark.known_issue("53.3")
+def test_leader_that_is_frozen_twice_without_its_site_ends_its_worker(root, has_trigger):
+    """A frozen worker keeps the leader lock. Chromium freezes only a hidden page, so this sends the events."""
+    options = json.dumps({"relayUrl": Cluster(root).url, "name": "Browser", "isOnline": False})
+    statements = f"""
+        let [loadCount, endCount] = [0, 0];
+        globalThis.Worker = class extends Worker {{
+            constructor(url, options) {{
+                super(++loadCount > 2 && {json.dumps(has_trigger)} ? "/unreachable.js" : url, options);
+                globalThis.loading = new Promise((resolve) => {{
+                    for (const type of ["message", "error"]) this.addEventListener(type, resolve);
+                }});
+            }}
+            terminate() {{
+                endCount++;
+                super.terminate();
+            }}
+        }};
+        const client = await Client.create("notes", {options});
+        for (const type of ["freeze", "resume"]) document.dispatchEvent(new Event(type));
+        await loading;
+        await client.getStatus();
+        document.dispatchEvent(new Event("freeze"));
+        return endCount;
+    """
+
+    assert run_in_browser(root / "profile", statements) == "2"

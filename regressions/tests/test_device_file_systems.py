@@ -135,11 +135,7 @@ def test_device_survives_blobs_that_fill_btrfs(root, has_trigger, timeout_s):
     assert decode_blobs(phone.receive_inbox(timeout_s)[1]) == blobs
 
 
-# A full btrfs volume sometimes has room for the whole transaction.
-BTRFS = pytest.param("btrfs", marks=pytest.mark.known_issue("21.85", is_intermittent=True))
-
-
-@pytest.mark.parametrize("kind", ["xfs", "ext3", "ext4", BTRFS])
+@pytest.mark.parametrize("kind", ["xfs", "ext3", "ext4", "btrfs"])
 def test_sparse_copy_prunes_after_another_program_has_filled_the_disk(
     root, has_trigger, platform, kind
 ):
@@ -156,3 +152,19 @@ def test_sparse_copy_prunes_after_another_program_has_filled_the_disk(
     result = phone.run_command("prune", check=False)
 
     assert result.stdout == "pruned record_count=30", result.stderr
+
+
+def test_small_database_prunes_after_another_program_has_filled_the_disk(
+    root, has_trigger, platform
+):
+    """Bug 72.1."""
+    mount_image(root / "volume", 128, "mkfs.ext4")
+    phone, laptop = start_pair(root, "volume/phone laptop", platform)
+    phone.send_blobs([os.urandom(1_000_000) for _ in range(8)])
+    sync_devices([laptop, phone], 2)
+    if has_trigger:
+        fill_file_system(root / "volume")
+
+    result = phone.run_command("prune", check=False)
+
+    assert result.stdout == "pruned record_count=8", result.stderr

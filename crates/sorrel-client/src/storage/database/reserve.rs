@@ -13,15 +13,25 @@ use sorrel_sync::StorageError;
 use super::SqliteStorage;
 use super::files::{DATABASE_FILE_NAME, allow_absence, write_zeros};
 use super::os::fs::{self, File};
-use super::os::{allocate_file, build_private_options, read_disk_space, read_file_status};
+use super::os::{
+    allocate_file, build_private_options, is_overwritten_in_place, read_disk_space,
+    read_file_status,
+};
 
 const RESERVE_FILE_NAME: &str = "device.reserve";
 
-/// Pruning a smaller database would free too little to be worth a reserve.
+/// A smaller database gets at most [`SMALL_RESERVE_BYTES`].
 const MIN_DATABASE_BYTES: u64 = 16 << 20;
+
+/// Covers an opening, and a step of `prune` whose blob is overwritten. A database of less than this has no reserve,
+/// since pruning it would free too little.
+const SMALL_RESERVE_BYTES: u64 = 2 << 20;
 
 /// The write-ahead log of a step of `prune` with the largest blob.
 const RESERVE_BYTES: u64 = 20 << 20;
+
+/// In place, a smaller value is always overwritten.
+const MIN_UNERASED_BYTES: u64 = 1 << 20;
 
 /// Covers `device.sqlite-shm`, and a few small commits.
 const OPENING_BYTES: u64 = 256 << 10;
@@ -38,11 +48,20 @@ impl SqliteStorage {
                 .is_ok_and(|free_bytes| free_bytes < wal_bytes + 2 * RESERVE_BYTES)
     }
 
-    /// Returns whether `written_bytes` fit into the log, if need be with the space of the reserve.
-    pub(in crate::storage) fn has_room_for_erasure(&self, written_bytes: u64) -> bool {
+    /// Returns whether the zeros for a value of `value_bytes` fit into the log, if need be with the space of the
+    /// reserve. A copy-on-write file system puts them into new blocks of the database too, and frees an old extent only
+    /// as a whole. So there they must leave room for the rest of a `prune`.
+    pub(in crate::storage) fn has_room_for_erasure(&self, value_bytes: u64) -> bool {
+        let Ok(free_bytes) = read_free_bytes(self.get_directory()) else {
+            return true;
+        };
+        if free_bytes >= 2 * RESERVE_BYTES {
+            return true;
+        }
         let reserve_bytes = read_reserve_bytes(&self.get_directory().join(RESERVE_FILE_NAME));
-        !read_free_bytes(self.get_directory())
-            .is_ok_and(|free_bytes| free_bytes + reserve_bytes.unwrap_or(0) < written_bytes)
+        is_overwritten_in_place(&self.wal_path)
+            && (value_bytes < MIN_UNERASED_BYTES
+                || free_bytes + reserve_bytes.unwrap_or(0) >= value_bytes + MIN_UNERASED_BYTES)
     }
 
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
@@ -88,6 +107,15 @@ impl SqliteStorage {
     }
 }
 
+/// Precedes an opening. Without a free block, such a file system kills a process that writes to SQLite's shared memory.
+pub(super) fn release_on_full_copy_on_write_disk(directory: &Path) {
+    if !is_overwritten_in_place(directory)
+        && read_free_bytes(directory).is_ok_and(|free_bytes| free_bytes < SMALL_RESERVE_BYTES)
+    {
+        let _ = fs::remove_file(directory.join(RESERVE_FILE_NAME));
+    }
+}
+
 /// Repeats `operation` with a shorter reserve while its error satisfies `is_full`. btrfs frees an extent only as a
 /// whole, and XFS needs some MiB to create a file.
 pub(super) fn retry_with_opening_bytes<T, E>(
@@ -115,15 +143,20 @@ fn release_opening_bytes(directory: &Path) -> io::Result<bool> {
 fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) -> io::Result<()> {
     let path = directory.join(RESERVE_FILE_NAME);
     let database_bytes = fs::metadata(directory.join(DATABASE_FILE_NAME))?.len();
-    if database_bytes < MIN_DATABASE_BYTES {
-        return fs::remove_file(path);
+    let target_bytes = match database_bytes {
+        ..SMALL_RESERVE_BYTES => return fs::remove_file(path),
+        SMALL_RESERVE_BYTES..MIN_DATABASE_BYTES => SMALL_RESERVE_BYTES,
+        MIN_DATABASE_BYTES.. => RESERVE_BYTES,
+    };
+    if read_reserve_bytes(&path)? > target_bytes {
+        fs::remove_file(&path)?;
     }
     let reserve_bytes = read_reserve_bytes(&path)?;
     let free_bytes = match read_free_bytes(directory) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => u64::MAX,
         result => result?,
     };
-    let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
+    let added_bytes = compute_added_bytes(target_bytes.saturating_sub(reserve_bytes), free_bytes);
     if added_bytes == 0 {
         return Ok(());
     }

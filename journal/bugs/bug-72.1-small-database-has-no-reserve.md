@@ -1,0 +1,13 @@
+# 72.1 A database below 16 MiB neither opens nor prunes on a full disk
+
+**Found by** a model that checked a recorded load with full disks.
+
+**Symptom.** With 8 MB of delivered blobs and no free block, every command failed with `storage is full`.
+
+**Cause.** Only a database of 16 MiB or more had a reserve.
+
+**Fix.** From 2 MiB on, it has one of 2 MiB.
+
+**Cost.** That space. A smaller database, which could free too little, still needs some free blocks to open.
+
+**Test.** `test_small_database_prunes_after_another_program_has_filled_the_disk`.
