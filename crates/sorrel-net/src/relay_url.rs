@@ -120,18 +120,6 @@ impl FromStr for RelayUrl {
 
     /// Ignores invisible characters and surrounding punctuation, so a pasted URL parses.
     fn from_str(text: &str) -> Result<Self, UrlError> {
-        let url = Self::from_stored_text(text)?;
-        // Only the checksum shows that no chain was cut off.
-        match clean_pasted_text(text).split('/').count() > 6 {
-            true => Ok(url),
-            false => Err(UrlError::Structure),
-        }
-    }
-}
-
-impl RelayUrl {
-    /// Also accepts the URLs that earlier releases have stored, which end after the token.
-    pub fn from_stored_text(text: &str) -> Result<Self, UrlError> {
         let text = clean_pasted_text(text);
         let (_, remainder) = text
             .split_at_checked(SCHEME.len())
@@ -259,20 +247,7 @@ macro_rules! serialize_as_string {
     )*};
 }
 
-serialize_as_string!(HostPort, AccessToken);
-
-impl Serialize for RelayUrl {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for RelayUrl {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_stored_text(&String::deserialize(deserializer)?)
-            .map_err(serde::de::Error::custom)
-    }
-}
+serialize_as_string!(RelayUrl, HostPort, AccessToken);
 
 pub(crate) fn decode_part<const LENGTH: usize>(
     name: &'static str,
