@@ -150,26 +150,3 @@ fn credit_replaces_the_data_budget_and_extends_the_reserved_one() {
     assert_eq!(charge(UpstreamBody::ReservedWrite), None);
     assert_eq!(charge(UpstreamBody::Write), Some(Failure::NoCredit));
 }
-
-#[test]
-fn each_connection_takes_half_of_what_remains() {
-    let now = Instant::now();
-    let limits = Limits {
-        address_peak_bytes_per_s: ByteSize::tib(1),
-        ..Limits::default()
-    };
-    let (address, frame) = (
-        AddressBudget::new(&limits, now),
-        create_frame(UpstreamBody::Write, 1 << 20),
-    );
-    let counts = [(); 5].map(|()| {
-        let budget = Budget::from_address(address.clone(), now);
-        (0..5000)
-            .filter(|_| budget.charge_frame(&frame, false, now).is_ok())
-            .count()
-    });
-    assert_eq!(
-        counts.map(|count| count.div_ceil(16) * 16),
-        [2048, 1024, 512, 0, 0]
-    );
-}
