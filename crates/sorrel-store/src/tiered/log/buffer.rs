@@ -1,7 +1,6 @@
 //! Records in the memory of their future frame, so that they are encrypted and written without a copy.
 
 use super::frame::HEADER_BYTES;
-use super::record::{Record, decode_record};
 use crate::fs::BLOCK_BYTES;
 
 /// The total capacity of the buffers in a [`BufferPool`].
@@ -60,28 +59,6 @@ impl RecordBuffer {
     #[inline]
     pub fn get_output(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
-    }
-
-    /// Orders each sequence of updates by mailbox, which hides their arrival order within a frame. The
-    /// updates of one mailbox keep their order, and none passes a control record.
-    pub fn sort_updates(&mut self) {
-        let copy = self.get_records().to_vec();
-        let (mut input, mut entries, mut control_count) = (&copy[..], Vec::new(), 0);
-        while !input.is_empty() {
-            let start = input;
-            let mailbox_id = match decode_record(&mut input).expect("the store has encoded it") {
-                Record::Update(update) => Some(update.mailbox_id),
-                Record::Control(_) => None,
-            };
-            control_count += usize::from(mailbox_id.is_none());
-            entries.push((
-                (control_count, mailbox_id),
-                &start[..start.len() - input.len()],
-            ));
-        }
-        entries.sort_by_key(|(key, _)| *key);
-        self.bytes.truncate(self.record_offset);
-        (entries.iter()).for_each(|(_, record)| self.bytes.extend_from_slice(record));
     }
 
     fn get_capacity(&self) -> usize {
