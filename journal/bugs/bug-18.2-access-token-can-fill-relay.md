@@ -18,6 +18,9 @@ Open.
 
 Its cost is that the keyed hash of an address that has stored over 256 MiB, or 64 MiB of reserved writes, outlasts the process in the machine's memory.
 
+**Attempt for a shared address.** A connection took no more data than it left for the others (the commit "Try giving a connection half of its address's remaining budget", reverted).
+A user who is alone at an address then got 2 GiB instead of 4 until a reconnection, while three connections in a row took 2, 1 and 0.5 GiB, which is all but the small senders' part. The test below still failed.
+
 The rest needs an identity for each user. A gateway must not tell two clients of one address apart, or a status from data, so any rule that admits the victim's write admits the other client's.
 [Credits](../decisions/budgets.md) are that identity for data, but need a backend, so they cannot be the default. Requiring them for reserved writes would stop a device without credit
 from acknowledging, and so from emptying mailboxes. Expiry would drop stored blobs.

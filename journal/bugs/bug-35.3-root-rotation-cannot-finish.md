@@ -9,7 +9,7 @@
 | A device whose URL ends after the token refused every rotated URL, and members with the whole URL refused its link code. | It takes the verifying key for the root, but in a new cluster that key signed nothing. | A new relay's chain begins with its verifying key. A device with the whole URL pins the last root, so a leaked signing key gains nothing. A device adopts a chain that its own root has signed. |
 
 **Still open** for a relay that 0.4.0 has created. Its devices with the whole URL identify it by its first root key, so a chain with another first key would be refused by them.
-A device with the short URL must be linked again with the whole one.
+A device with the short URL must be linked again with the whole one. [50.1](bug-50.1-short-url-of-rotated-relay.md) has the options, and an attempt.
 
 **Cost.** A new relay's URL is 128 characters longer. A gateway's report has one more field, in version 4 of the links.
 

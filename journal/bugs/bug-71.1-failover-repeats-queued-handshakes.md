@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code behind a [run on 30 machines](../measurements/where-the-time-goes.md), in which gateways rejected 750 connections a second after a zone's loss.
 
-**Symptom.** While gateways queued handshakes for over 2 s, a device that left a silent gateway opened four connections in 0.9 s, abandoned all of them, and started again. None could succeed.
+**Symptom.** While gateways queued handshakes for over 2 s, a device that left a silent gateway opened four connections in 0.9 s, abandoned all of them, and started again. None could succeed. In the test it opened 17, and now opens three.
 
 **Cause.** The second connection's timeout was 2 s, so that the connector would try a further gateway after a quarter of it. A gateway queues a handshake for up to 4 s. And it gave a closed connection its slot and a key exchange,
 so one device used up four slots even if its first handshake succeeded. That part also applied to every other attempt.
