@@ -11,7 +11,7 @@ It ignores the previous keys once its certificate has no predecessor, so `verify
 
 The rule is that keys which the current signing key has not signed are replaced. So it also holds for a repeated command, and for files that were copied back.
 
-**Cost.** Apps with Web Push must subscribe with the new `vapid_public_key`. After `finish`, a device without the new URL gets no push, and one that runs 0.4.0 none until its renewal, within 30 days.
+**Cost.** Apps with Web Push must subscribe with the new `vapid_public_key`. After `finish`, a device gets no push until it has synced with the new URL and the restarted notifier, and one that runs 0.4.0 none until its renewal, within 30 days.
 
 **Tests.** `test_root_rotation_replaces_the_keys_of_the_notifier` and `test_device_is_woken_during_and_after_a_root_rotation` in `regressions/tests/test_root_rotation.py`,
 and `accepts_the_previous_keys_only_during_a_root_rotation` in `sorrel-notifier`.

@@ -37,3 +37,23 @@ def test_delivery_continues_while_one_side_has_no_node_of_a_pod(
     unsent_count = sum(not group[0].list_events("sent", key=key) for group, key in pairs)
     is_healthy = cluster.is_healthy("gateway-0")
     assert is_delivered, f"{count_undelivered()=} {unsent_count=} {is_healthy=}"
+
+
+@pytest.mark.known_issue("77.4")
+def test_delivery_continues_while_three_pods_are_cut_off_from_each_other(root, has_trigger):
+    """In the control, only one pod is cut off."""
+    cluster = Cluster(root, "abc" * 6, ["--shards=64", "--pod-size=6"]).start_all()
+    groups = [[Session(device) for device in group] for group in create_groups(cluster, 16)]
+    nodes = cluster.get_status()["nodes"]
+    pods = [[f"node-{n['node_id']}" for n in nodes if n["pod"] == pod] for pod in range(3)]
+
+    cluster.network.partition_hosts(pods[0], pods[1] + pods[2])
+    if has_trigger:
+        cluster.network.partition_hosts(pods[1], pods[2])
+    time.sleep(40)
+
+    # Each round is shorter than the time for which a gateway keeps a fallback pod.
+    for blob in (b"first", b"second", b"third"):
+        for sender, _ in groups:
+            sender.send_blob(blob)
+        assert wait_until(lambda b=blob: all(b in r.list_blobs() for _, r in groups), 10)
