@@ -26,6 +26,6 @@ A recipient that applied the first blob under 0.3.0 has not indexed it. So the f
 
 - The copy has not received the first blob, because it sends before its repair or the members have pruned it, and its record has another parent than the original's. It would have to delay the signature, or add the alias at the upload. Neither was built, and neither helps after a prune.
 - A recipient that runs 0.4.0, and applied the first blob under 0.3.0.
-- A record of 0.1.0 or 0.2.0 does not depend on its key: see the two executions of 20.183. No wait helps, since only the original had the key. The default is two blobs, because a `Duplicate` would lose a `sent` blob in one of them.
+- A record of 0.1.0 or 0.2.0 does not depend on its key: see the two executions of 20.183. No wait helps, since only the original had the key. The default is two blobs, because a `Duplicate` would lose a `sent` blob in one of them. An independent model has upheld this.
 
 **Test.** `test_synced_backup_repeats_a_key_of_release_0_3_0`, and for the default `test_backup_repeats_a_key_that_its_original_used_before_the_upgrade`. `test_backup_that_lacks_the_first_blob_repeats_a_key_of_release_0_3_0` is an expected failure.

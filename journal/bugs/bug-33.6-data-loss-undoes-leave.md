@@ -20,6 +20,8 @@ A cluster whose disks are all erased forms again without a notice. The backup th
 1. A directory is created, and copied or moved. It syncs for the first time, with a new relay.
 2. It is created and copied. The original adds a member, both sleep, and all of the relay's disks are erased. The copy syncs for the first time.
 
-Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again. A relay that knows that it has served before, from a fact outside its disks, could decide it. Nobody has tried to refute this argument yet.
+Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again. A relay that knows that it has served before, from a fact outside its disks, could decide it.
+
+An independent model upheld this for snapshots, and refuted it for a detected copy, whose wait a forced removal of its own ID would end. That wait was the behavior before 20.151, and stopped each moved directory on a healthy relay. So the bug stays open.
 
 **Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` is an expected failure, and `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.

@@ -19,6 +19,6 @@ Fixed for 0.1.0, apart from [73.6](bug-73.6-backups-from-before-an-addition.md).
 1. The device acks a status, which changes only its token's counter. It is closed and upgraded.
 2. It acks a blob while a program copies its files. The copy gets the page with the new counter, and the old pages of the stream and the inbox. It is restored and upgraded.
 
-No later release can store another fact in a directory that 0.2.0 has written. The blob's sender repairs it at its next sync, so only a wait for every member helps, which takes 18 months in the first execution. A report would reach every device of 0.2.0, and so say nothing. The default refuses each copy whose records or inbox go beyond their heads (`refuses_version_2_entries_of_two_commits`). Nobody has tried to refute this argument yet.
+No later release can store another fact in a directory that 0.2.0 has written. The blob's sender repairs it at its next sync, so only a wait for every member helps, which takes 18 months in the first execution. A report would reach every device of 0.2.0, and so say nothing. The default refuses each copy whose records or inbox go beyond their heads (`refuses_version_2_entries_of_two_commits`). An independent model found no difference between the two. But a wait or a report would help, and the file's birth time could limit either to copied directories, so the bug stays open. Neither was built.
 
-**Test.** `test_upgraded_backups.py`, and `passes_snapshot_report_on_until_the_dormant_member_has_answered`. The second log has none for the earlier imports.
+**Test.** `test_upgraded_backups.py`, and `passes_snapshot_report_on_until_the_dormant_member_has_answered`. `version_2_copy_with_only_a_later_token_counter_is_not_falsely_synced` is an expected failure. The second log has none for the earlier imports.

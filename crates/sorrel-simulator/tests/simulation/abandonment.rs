@@ -239,7 +239,7 @@ fn new_device_takes_no_status_from_before_a_loss_for_the_answer_of_an_abandoned_
     assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
 }
 
-/// Known issue 33.5.
+/// The remainder of bug 33.5, which the fault model lists.
 #[test]
 #[should_panic(expected = "synced after removal")]
 fn removed_device_that_abandons_its_remover_after_a_loss_is_not_synced() {

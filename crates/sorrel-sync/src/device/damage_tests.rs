@@ -2,7 +2,7 @@
 
 use crate::base::database::{FORMAT_VERSION, Key, Table};
 use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
-use crate::{DeviceError, Storage, StorageError};
+use crate::{DeviceError, Storage, StorageError, SyncState};
 
 /// Returns a relay, and the entries of a sender and a recipient of three blobs.
 fn create_pair() -> (TestRelay, [Entries; 2]) {
@@ -124,6 +124,30 @@ fn refuses_version_2_entries_of_two_commits() {
             _ => assert_corrupt(result, ""),
         }
     }
+}
+
+/// Known issue 33.7.
+#[test]
+#[should_panic(expected = "synced without a blob")]
+fn version_2_copy_with_only_a_later_token_counter_is_not_falsely_synced() {
+    let (mut relay, entries) = create_pair();
+    let mut torn_entries = entries[1].clone();
+    let [mut sender, mut recipient] = entries.map(|entries| open_device(entries, &mut relay));
+    sender.device.send(None, "later".into()).unwrap();
+    relay.run_devices(&mut [&mut sender, &mut recipient]);
+    let new_entries = recipient.device.get_storage().list_entries().into_iter();
+    // A later entry replaces an earlier one with its key.
+    torn_entries.extend(new_entries.filter(|(key, _)| key[0] == Table::TokenSession as u8));
+    torn_entries.push((vec![Table::Version as u8], vec![2].into()));
+
+    let mut copy = open_device(torn_entries, &mut relay);
+    relay.run_devices(&mut [&mut copy]);
+
+    let is_synced = matches!(copy.device.get_sync_state(), SyncState::Synced { .. });
+    assert!(
+        !is_synced || copy.list_inbox().len() > 3,
+        "synced without a blob"
+    );
 }
 
 #[test]
