@@ -289,10 +289,18 @@ REPLACE_FIRST = [
     replace(DELETION, seq=4, is_replacement=True),
 ]
 """The replacement was never reported as `sent`."""
+WAIT_FOR_ERASURE = [e.Waiting("b", 1), ERASURE, SECOND_BLOB, DELETION]
+KEYLESS_STATE = e.StateReported("a", None, 2, "delivered", False, sender_id="A")
 CORRECT_HISTORIES |= {
     "erasure": [*DELETE_FIRST, ERASURE, SECOND_BLOB, DELETION, e.Synced("b", 2)],
     "deletion after a read": [*DELETE_FIRST, FIRST_BLOB, SECOND_BLOB, DELETION],
     "replacement": [*REPLACE_FIRST[:-1], receive_blob(3), REPLACE_FIRST[-1]],
+    "release during a drain": [*DELETE_FIRST, *WAIT_FOR_ERASURE],
+    "states of an erased blob and its deletion": [
+        *DELETE_FIRST,
+        *(ERASURE, SECOND_BLOB, DELETION),
+        *(replace(KEYLESS_STATE, seq=seq) for seq in (1, 3)),
+    ],
 }
 
 DOCTORED_HISTORIES: list[tuple[str, Events]] = [
@@ -326,6 +334,10 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
         ],
     ),
     ("exactly_once", [*DELETE_FIRST, ERASURE, SECOND_BLOB, FIRST_BLOB, DELETION]),
+    ("custody", [*DELETE_FIRST[:-1], kill_session("a"), DELETE_FIRST[-1], *WAIT_FOR_ERASURE]),
+    ("idempotency", [*CORRECT_HISTORIES["erasure"], KEYLESS_STATE]),
+    ("idempotency", [*CORRECT_HISTORIES["erasure"], replace(KEYLESS_STATE, seq=3, state="queued")]),
+    ("idempotency", [*CORRECT_HISTORIES["erasure"], replace(KEYLESS_STATE, device="b", seq=3)]),
     ("integrity", [*IDENTIFIED_PAIR, WAKE[0], replace(FIRST_BLOB, blob_id="other"), SECOND_BLOB]),
     ("integrity", [*COMPLETE_PAIR, e.Received("b", "cursor", "A", 3, "another digest")]),
     ("integrity", [*COMPLETE_PAIR, e.Received("b", "cursor", "A", 3, "digest a2")]),
@@ -643,6 +655,35 @@ def test_synced_after_a_reconnection_covers_the_blobs_sent_before_it() -> None:
 def test_rejects_a_deferral_that_never_ends(suffix: Events) -> None:
     rules = list_violated_rules([*DEFER_HISTORY, *suffix, e.GroupFinished()])
     assert rules == ["deferral", "completeness"]
+
+
+@pytest.mark.parametrize(
+    ("sender_id", "seq", "is_violation"), [("A", 3, False), ("A", 2, True), ("C", 3, True)]
+)
+def test_only_a_range_that_can_include_a_deletion_permits_synced_without_it(
+    sender_id: str, seq: int, is_violation: bool
+) -> None:
+    loss = e.LossReported("b", "loss", sender_id, seq, seq)
+    history = [*DELETE_FIRST, FIRST_BLOB, loss, e.Synced("b", 2)]
+    assert ("deletion" in list_violated_rules(history)) == is_violation
+
+
+@pytest.mark.parametrize(("seq", "is_violation"), [(1, True), (2, False)])
+def test_erased_blob_may_arrive_only_if_another_branch_has_its_seq(
+    seq: int, is_violation: bool
+) -> None:
+    history = [
+        *IDENTIFIED_PAIR[:-3],
+        *COPY_A,
+        *IDENTIFIED_PAIR[-3:],
+        submit_blob(2, "a'"),
+        e.StateReported("a'", "a'2", 2, "queued", False, "id 2'", "A"),
+        e.DeletionRequested("a", ["id 1", "id 2", "id 2'"]),
+        start_session("b"),
+        replace(ERASURE, last_seq=2),
+        replace(receive_blob(seq), blob_id=f"id {seq}"),
+    ]
+    assert ("exactly_once" in list_violated_rules(history)) == is_violation
 
 
 def test_every_rule_has_a_doctored_history() -> None:

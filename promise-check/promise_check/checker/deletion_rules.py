@@ -29,7 +29,8 @@ def check_deletion(group: GroupState, event: events.Event) -> Iterator[str]:
             if blobs := [
                 blob
                 for blob in _list_undeleted_blobs(device)
-                if blob.deletion_sent_time < session.start_time and not _has_loss_report(device)
+                if blob.deletion_sent_time < session.start_time
+                and not _has_reported_deletion_missing(group, device, blob)
             ]:
                 yield f"{device.name} reported synced without the deletion of {describe_blobs(blobs)}"
         case events.Received(blob_id=str(blob_id)):
@@ -56,17 +57,25 @@ def _list_undeleted_blobs(device: DeviceState) -> set[Blob]:
     return (device.received_blobs | device.own_blobs).difference(device.deleter_ids)
 
 
-def _has_loss_report(device: DeviceState) -> bool:
-    """A deletion is a record, so it can be lost or deferred like a blob."""
-    kinds = events.LossReported | events.DeferralReported
-    return any(isinstance(entry, kinds) for entry in device.inbox)
+def _has_reported_deletion_missing(group: GroupState, device: DeviceState, blob: Blob) -> bool:
+    """A deletion is a record, so a `lost` or `deferred` range of its signer can include it."""
+    # Only the first request for `blob` sets its `deletion_sent_time`.
+    deleter_id = blob.deletion_requests[0].device.original_id
+    return any(
+        entry.sender_id is None
+        or (
+            deleter_id in group.list_original_ids(entry.sender_id)
+            and len(group.list_blob_seqs(entry)) < len(get_reported_seqs(entry))
+        )
+        for entry in device.inbox
+        if isinstance(entry, events.LossReported | events.DeferralReported)
+    )
 
 
 def _is_requested(group: GroupState, blob: Blob, event: events.DeletionReported) -> bool:
     """A copy inherits the requests of its source."""
-    original_ids = {device.original_id for device in group.list_directories(event.sender_id)}
     return any(
-        request.device.original_id in (original_ids or group.copied_ids)
+        request.device.original_id in group.list_original_ids(event.sender_id)
         and (request.replacement is not None) == event.is_replacement
         for request in blob.deletion_requests
     )

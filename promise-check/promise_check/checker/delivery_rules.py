@@ -42,7 +42,7 @@ def check_custody(group: GroupState, event: events.Event) -> Iterator[str]:
     for blob in _list_overdue_blobs(group, device):
         if device.device_id not in blob.recipient_ids or not is_next_blob(device, blob):
             continue
-        if blob.deletion_requests:
+        if _may_be_released_during_drain(group, device, blob):
             continue
         holders = {blob.author} | {
             other
@@ -124,6 +124,14 @@ def is_next_blob(device: DeviceState, blob: Blob) -> bool:
     """Later blobs of its branch may have arrived, and wait for this one inside the device."""
     return blob.seq == 1 or (
         blob.predecessor is not None and not device.is_missing(blob.predecessor)
+    )
+
+
+def _may_be_released_during_drain(group: GroupState, device: DeviceState, blob: Blob) -> bool:
+    """An author releases `blob` once its deletion is `sent`, so only an earlier drain can miss both."""
+    start_time = device.session.start_time if device.session else math.inf
+    return bool(blob.deletion_requests) and group.was_member_online_since(
+        blob.author.original_id, start_time
     )
 
 

@@ -13,8 +13,9 @@ QUOTA_SLACK_BYTES = 1 << 20
 
 def check_idempotency(group: GroupState, event: events.Event) -> Iterator[str]:
     """A key has one `seq`, across crashes, and a `seq` has one key."""
-    # The events of an erased blob have no key.
-    if not isinstance(event, events.StateReported) or (event.key is None and group.deleting_ids):
+    if not isinstance(event, events.StateReported) or (
+        event.key is None and _may_lack_key(group, event)
+    ):
         return
     device = group.devices[event.device]
     blob = group.blobs.get(event.key or "")
@@ -100,6 +101,17 @@ def check_quota(group: GroupState, event: events.Event) -> Iterator[str]:
     )
     if stored_bytes > group.mailbox_quota_bytes + QUOTA_SLACK_BYTES:
         yield f"{stored_bytes} bytes are sent to a dormant device, with a quota of {group.mailbox_quota_bytes}"
+
+
+def _may_lack_key(group: GroupState, event: events.StateReported) -> bool:
+    """Returns whether `event` may be that of an erased blob, or of a deletion, which is never `queued`."""
+    device, position = group.devices[event.device], (event.sender_id, event.seq)
+    blobs = [blob for blob in group.blobs_by_id.values() if blob.position == position]
+    return any(blob.deletion_requests for blob in blobs) or (
+        event.state != "queued"
+        and device.original_id in group.deleting_ids
+        and device.own_blobs.isdisjoint(blobs)
+    )
 
 
 def _find_sent_blob(group: GroupState, event: events.Event) -> Blob | None:

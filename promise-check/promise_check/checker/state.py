@@ -293,10 +293,13 @@ class GroupState:
         is_new_id = author.original_id in self.deleting_ids and event.sender_id not in sender_ids
         return self.is_copied(author) and (event.seq == 1 or is_new_id)
 
-    def may_have_deleted(self, sender_id: str) -> bool:
-        """An ID that no directory has reported yet belongs to a copy."""
+    def list_original_ids(self, sender_id: str) -> set[str]:
+        """An ID that no directory has reported yet belongs to any copy."""
         original_ids = {device.original_id for device in self.list_directories(sender_id)}
-        return not self.deleting_ids.isdisjoint(original_ids or self.copied_ids)
+        return original_ids or self.copied_ids
+
+    def may_have_deleted(self, sender_id: str) -> bool:
+        return not self.deleting_ids.isdisjoint(self.list_original_ids(sender_id))
 
     def list_blob_seqs(self, event: RangeEntry) -> list[int]:
         """Lists the numbers of `event` that cannot be those of deletions."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections import Counter
 from dataclasses import replace
 
 from .. import events
@@ -368,8 +369,10 @@ def _apply_erasure(group: GroupState, device: DeviceState, event: events.Erasure
     device.covered_seqs |= positions
     device.deferred_seqs -= positions
     blobs = set(group.list_erasable_blobs(event))
-    if len(blobs) > len(positions):
-        device.possibly_erased_blobs |= blobs - device.received_blobs
+    blob_counts = Counter(blob.position for blob in blobs)
+    device.possibly_erased_blobs.update(
+        blob for blob in blobs - device.received_blobs if blob_counts[blob.position] > 1
+    )
     device.received_blobs |= blobs
 
 
