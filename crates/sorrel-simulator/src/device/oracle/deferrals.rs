@@ -125,8 +125,8 @@ impl Oracle {
         let mut own_ids = self.list_device_ids(device).iter();
         let was_sent_to_directory = own_ids.any(|&id| self.is_recipient(id, blob));
         self.is_reported_deferred(device, blob)
-            && self.may_defer(device, blob)
-            && (!was_sent_to_directory || self.is_abandoned_blob(device, blob))
+            && (self.is_abandoned_blob(device, blob)
+                || !was_sent_to_directory && self.is_discarded_elsewhere(device, blob))
     }
 
     /// Returns whether a `Deferred` entry covers `blob`. For a sender with copies, that includes the lower

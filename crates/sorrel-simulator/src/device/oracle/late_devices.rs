@@ -1,6 +1,7 @@
 //! The app of a new device gets no blob whose deletion its adder had.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use sorrel_sync::DeviceId;
 
@@ -9,6 +10,9 @@ use super::{BlobId, DeviceHandle, Oracle};
 /// A request to add a device.
 pub(super) struct Addition {
     adder_id: DeviceId,
+    time: Duration,
+    /// The group had not converged since the last relay data loss.
+    follows_relay_loss: bool,
     /// The adder stored a deletion for each at that time.
     deleted_blobs: BTreeSet<BlobId>,
 }
@@ -21,6 +25,8 @@ impl Oracle {
                 .filter(|&blob| self.stores_deletion_of(adder, blob))
                 .collect(),
             adder_id: self.get_device_id(adder),
+            time: self.now,
+            follows_relay_loss: self.has_recent_relay_loss,
         };
         self.additions.entry(target_id).or_default().push(addition);
     }
@@ -32,11 +38,12 @@ impl Oracle {
         let is_binding = |addition: &Addition| {
             addition.deleted_blobs.contains(&blob)
                 && !self.has_copies(addition.adder_id)
-                && !self.log.has_removal_request(addition.adder_id)
+                && !addition.follows_relay_loss
+                && self.last_wipe_time < Some(addition.time)
+                && (self.list_remover_ids(addition.adder_id, self.now)).is_empty()
                 && !self.get_app(device).waived_ids.contains(&addition.adder_id)
         };
         (self.additions.get(&device_id)).is_some_and(|additions| additions.iter().all(is_binding))
             && !self.has_copies(device_id)
-            && !self.has_had_wipe
     }
 }

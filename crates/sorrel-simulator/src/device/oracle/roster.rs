@@ -290,10 +290,14 @@ impl Oracle {
         })
     }
 
-    /// Returns whether an app has requested the removal of `device`, without a rejection.
+    /// Returns whether the removal of `device` is undecided on an installation that can have claimed the next slot.
     pub fn has_unrejected_removal(&self, device: DeviceHandle) -> bool {
-        (self.log.iterate_requests(self.get_device_id(device), false))
-            .any(|request| !self.is_rejected(request))
+        (self.log.iterate_requests(self.get_device_id(device), false)).any(|request| {
+            self.installations.iter().any(|installation| {
+                installation.epoch >= self.get_epoch(device)
+                    && matches!(installation.app.changes.get(&request.change_id), Some(None))
+            })
+        })
     }
 
     /// Returns whether every app that has `request` was told that it is rejected. Unless the relay has lost data,
