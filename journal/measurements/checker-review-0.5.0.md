@@ -1,0 +1,62 @@
+# The checkers of 0.5.0 against those of 0.4.0
+
+A model that wrote none of them compared every oracle and checker, `workloads/` and the fault model with release 0.4.0 (17fbd778). Where reading did not settle an exemption, it removed it and ran seeds. No exemption hid a loss or a wrong answer in those runs.
+
+## Promise check
+
+0.4.0 had no deletions in this check. Only the last row applies to a group without them. Each narrowing has a history in `test_rules.py` that the previous rule accepted.
+
+| Exemption | Verdict |
+|---|---|
+| Custody skips a blob with a deletion request. | **Narrowed** to drains during which its author ran. Otherwise the mailbox has the blob or its deletion. |
+| `possibly_erased_blobs` skip exactly-once. | **Narrowed** from the whole range to numbers that two branches share. |
+| Any `lost` or `deferred` entry excuses `synced` without a deletion. | **Narrowed** to a range of the deleter that can include it, or a loss of unknown size. |
+| Any deletion in a group excuses any state without a key. | **Narrowed** to an erased blob, or a deletion of that device. |
+| `blocks_retained_blob`; deletions outside their streams | Justified by [repair](../../docs/protocol/repair.md#deferred-blobs) and [deletion](../../docs/protocol/deletion.md). |
+| `list_blob_seqs` is empty for a copied sender that deletes. | **Wider than its cause**, since the events do not show which numbers are deletions. Its ranges are not judged, but completeness is. No lost deletion needs a cause. |
+| A copied sender's deferral covers lower numbers of another branch. | Justified. The device oracle of 0.4.0 has the same rule. |
+
+The narrowed rules accept 310 real groups of `dormant_deletions` and `family_deletions`, 88 of them under faults (seeds 7501 and 7502).
+
+## Device oracle
+
+5,200 fresh seeds of `deletion`, `notes`, `lifecycle` and `relay-wipe` ran with the first eight rows removed or narrowed. One failed for that reason. Another (`notes` 75000033) failed regardless, with the message of 67.2.
+
+| Exemption | Verdict |
+|---|---|
+| `has_unrejected_removal` skips the dormant check. | It skipped 86 of 2,470, and all 86 pass without it. **Narrowed** to a request that is undecided on a directory in the current epoch. Skips are still not counted. |
+| `may_be_quarantined` | It also permitted `synced` with such history deferred: **narrowed**. The deferral itself is permitted after any wipe, which is wider than a running recovery. |
+| Late disclosure, a new rule | Any earlier wipe or rejected removal disabled it: **narrowed**. `has_copies` and `waived_ids` are the documented limits, but count copies of any time. |
+| A `Duplicate` names a blob that is deleted anywhere. | **Narrowed** to a deletion that the device stores. |
+| `is_discarded_elsewhere` replaces `must_wait_for_author`. | Looser by design: pruned history is deferred whoever its author is. It is **wider than the manual** in accepting history below a lost range, which `notes` 75100296 needs. |
+| Only a `sent` deletion must spread beside a dormant member. | Justified: so it is for blobs. No seed needed it. |
+| `has_late_stub` | Justified, and needs a deleted blob that this member has reported as lost. No seed needed it. |
+| A quarantined deletion that was signed after the recovery | No seed needed it. It stays, because a backup can recover later. |
+| `awaits_abandoned_member` lets a recovering sender stay `queued` or sign no deletion. | Justified by [33.5](../bugs/bug-33.5-abandonment-gives-sent-in-ended-epoch.md): a wait replaces a wrong `sent`. |
+| `may_lack_replacement`; unsent deletions in archives | Justified by the [archive's invariant](../../docs/protocol/deletion.md#archives). It needs a new blob that the restore lacks. |
+| `has_lost_removal`, `check_sending_epoch` | Limits of new rules, as in the fault model. The second exempts a group with any copy, which is wider than a snapshot from before a change. |
+| `record_unforced_removal`, `can_complete_deferral` | Justified by 65.2 and 67.1, with tests of their limits. |
+
+## Relay, planner and others
+
+| Change | Verdict |
+|---|---|
+| Deadlines of nodes pause while any CPU has a backlog. | Only under the new fault `slow-cpu`, and no safety check or deadline of a client pauses. Without it 1 of 280 seeds fails (75001212, a write without an answer for 10 s), also if only the slow node pauses. **Its cause is not traced.** |
+| `find_possible_move`, `lacks_successor` | Justified by the [zone rule](../../docs/control-plane.md). The first is looser than in 0.4.0 for a full node, whose shards no longer crowd a zone. The second repeats the planner's rule, so it cannot refute it. |
+| `test_rotation_sequences` repeats any failed step. | **Wider than its cause**, a stopped gateway's report. Its six seeds repeated none. The checks for leaked secrets have no retry. |
+| Upgrade tests of 0.1.0 omit `copied_directory`. | Justified by [33.7](../bugs/bug-33.7-old-backups-are-falsely-synced.md), and no blob may be missing. They accept any number of such entries, where the changelog states one. |
+| `offload.rs` | A new test, and no exemption. It checks the boundary at a configured 80%, and not at the default 70%. |
+| `workloads/`, the workload checker | At least as strict. |
+| The fault model | No new wrong answer in bold, except a process that is resumed twice, which is the remainder of the row on clones. |
+
+## Commits that had loosened a check, against a9c595e3
+
+| Commit | Verdict |
+|---|---|
+| 0c7548e2 | The old check was wrong: that device cannot learn of the entry. It must now withhold `sent` and report why. It may still be `synced`, which is the open part of 33.5. |
+| 270b75c8 | As strict: the exemption is gone. |
+| d4ce0478 | The old check was wrong, since the promises permit that loss. The jump must now be a holder's, long enough, and beside undelivered blobs. The eviction is inferred and not observed. |
+| 6fbd7820 | As strict: 1,500 cells/s with the same bounds, and the rate uses the real interval. The node is now an eighth of a cluster, because the limit is the cluster's. |
+| 34603f62 | The old test was wrong, as no protocol closes the window of [16.5](../bugs/bug-16.5-partition-during-move-stops-shard.md). It was an expected failure, and a deterministic test asserts the wait. Real processes still get 3 partitions instead of 30. |
+| 403a6196 | As strict for passing tests, which had 180 s then too. An expected failure has 180 s instead of 30 s, so a stall between those can still pass for a fix. |
+| 557b036d | The old check was wrong, since a failed write is repeated. **The new one is still wider**: it is polled, and each failure permits all three blobs again. |
