@@ -50,7 +50,7 @@ impl Relay {
             noted_loss_number: 0,
             runtime_record: None,
             durable_record: None,
-            durable_file_id: None,
+            birth_times: Default::default(),
             disks_are_never_restored: false,
             omitted_clause: None,
             requires_control_group: false,

@@ -17,18 +17,19 @@ Fixed for a restore into new files, and otherwise once the sender has connected.
 
 **Cost.** A few bytes in the commit that stores a confirmation. One read and one token at the first reconnection after an upload. A restore that loses a send now causes the wait of [31.6](bug-31.6-recovery-waits-for-dormant-members.md).
 
-**Fix on the nodes.** The store records the birth time of the position file. If the file is from the last process but has another birth time, and no runtime file proves the start, the node is a copy. It forgets the generations that it has witnessed.
+**Fix on the nodes.** The store records the birth times of its first log file and of the position file. If the log has another, and neither the runtime file nor the original position file vouches for it, the node is a copy. It forgets the generations that it has witnessed.
 If no witness has one for it either, it draws a new incarnation, and on a majority that records a loss.
 
 | Option | Verdict |
 |---|---|
 | The birth time of the data directory | `tar` and `rsync` keep directories. |
 | The inode | Some file systems change it at each mount. |
-| A new or an older position file counts too | Redeploying the credentials of all nodes would start a recovery. |
+| Only the birth time of the position file | Landed first. A tester restored the data beside new credentials, which went unnoticed, and copied only the credentials, which started a recovery (77.2). |
+| A file that never changes | `rsync` skips it. |
 | Every copy draws an incarnation | Moving two nodes at once would record a loss beside an intact third. |
 
 Moving all stopped nodes of a pod at once has the same bytes as their restore, so it now starts a recovery, unless `disks_are_never_restored` is set. A single node has no witness, and is not checked.
 
 **What remains.** A snapshot of a volume, or an overwrite in place, keeps the birth time. A recipient whose last confirmed token precedes the snapshot sees the same mailbox whether or not a blob was sent afterwards. It is `synced` until the sender has connected. A device of another group could tell the nodes, if they gave devices a coarse, authenticated history of their disks. That was not built.
 
-**Test.** `relay_restores.rs` in the simulator's tests, and `test_reverted_nodes.py`, whose second test is an expected failure. For the nodes, `test_moved_nodes.py`, which also has four moves that must start no recovery.
+**Test.** `relay_restores.rs` in the simulator's tests, and `test_reverted_nodes.py`, whose second test is an expected failure. For the nodes, `test_moved_nodes.py`, which also has six moves that must start no recovery.

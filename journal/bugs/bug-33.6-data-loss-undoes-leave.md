@@ -1,7 +1,5 @@
 # 33.6 After relay data loss, a leave is undone, and a founder's backup is a group of one
 
-The leave is fixed. The backup is open after the erasure of all disks.
-
 **Found by** a model that staged the fault model's exceptions on real processes.
 
 **Symptom.** The relay loses a leave that no member has read, and a member changes the roster. The leaver says that it is removed, while the members list it and wait for it. And a founder's backup from before its first sync gets `sent`, although no member gets the blob.
@@ -14,14 +12,21 @@ A rollback of its stored roster would have made it a member again in between, wh
 **Cost.** One epoch. Each later sync of that device reads those slots again.
 After a second relay data loss, the leaver forks the log if it syncs before the members: it replays its stored, first `Leave` into the slot of their entry, since it stores nothing of their branch. They report `forked`, as the fault model permits. A model has shown this on real processes, in 3 of 3 runs. If a member syncs first, the group recovers.
 
-**Fix of the backup, in part.** It awaits its original if the relay has a loss notice for the shard of its mailbox. So a founder that was only moved before its first sync, in a shard that has ever lost data, needs one forced removal of its own ID.
-A cluster whose disks are all erased forms again without a notice. The backup then sees the same as a moved directory on a new relay, which must not wait ([20.151](bug-20.151-moved-founder-reports-a-loss.md)). No device can decide that case, since it and the relay have the same bytes in these executions:
+**Fix of the backup.** It awaits its original if the relay has a loss notice for the shard of its mailbox. So a founder that was only moved before its first sync, in a shard that has ever lost data, needs one forced removal of its own ID.
+A cluster whose disks were all erased formed again without a notice. The backup then saw the same as a moved directory on a new relay, which must not wait ([20.151](bug-20.151-moved-founder-reports-a-loss.md)). No device can decide that case, since it and the relay have the same bytes in these executions:
 
 1. A directory is created, and copied or moved. It syncs for the first time, with a new relay.
 2. It is created and copied. The original adds a member, both sleep, and all of the relay's disks are erased. The copy syncs for the first time.
 
+<<<<<<< HEAD
 Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again. A relay that knows that it has served before, from a fact outside its disks, could decide it.
 
 An independent model upheld this for snapshots, and refuted it for a detected copy, whose wait a forced removal of its own ID would end. That wait was the behavior before 20.151, and stopped each moved directory on a healthy relay. So the bug stays open.
+=======
+Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again.
+>>>>>>> 3c597472 (Record a loss after an erasure, and refine the checks of clocks and copies)
 
-**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` is an expected failure, and `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.
+**Fix on the relay.** The relay can decide it. A group that starts from the initial map records a loss in every shard, if a node's state directory says that it has served, or the operator has run `recover`. That leaves
+only an operator who replaces all machines and runs `form`, which states that the cluster is new. The cost is that of a loss notice, in every shard and for good.
+
+**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` erases the disks or the machines, and `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.

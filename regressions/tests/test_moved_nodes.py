@@ -24,14 +24,17 @@ def replace_with_copy(directory):
     shutil.rmtree(original_directory)
 
 
+@pytest.mark.parametrize("has_position_file", [True, False])
 def test_restore_of_all_nodes_is_reported_while_the_sender_is_offline(
-    root, has_trigger, wrong_answer_timeout_s
+    root, has_trigger, wrong_answer_timeout_s, has_position_file
 ):
     """The control restores only the data directories."""
     cluster = Cluster(root, options=["--shards", 4])
     phone, laptop = create_group(cluster.start_all(), "phone laptop")
     shut_down_machines(cluster, *cluster.nodes)
     backup_directory = shutil.copytree(cluster.directory, root / "backup")
+    for path in [] if has_position_file else backup_directory.rglob("*.position"):
+        path.unlink()
     cluster.start_all()
     phone.send_blobs(NOTES)
 
@@ -47,7 +50,9 @@ def test_restore_of_all_nodes_is_reported_while_the_sender_is_offline(
     assert not is_synced or select_events(inbox, "lost") or decode_blobs(inbox) == NOTES
 
 
-@pytest.mark.parametrize("procedure", ["one_by_one", "two_at_once", "declared", "redeployed"])
+@pytest.mark.parametrize(
+    "procedure", ["one_by_one", "two_at_once", "declared", "redeployed", "credentials", "data"]
+)
 def test_move_starts_no_recovery(root, has_trigger, timeout_s, procedure):
     """A recovery would wait for the sender, which stays offline. The control copies nothing."""
     cluster = Cluster(root, options=["--shards", 4])
@@ -71,6 +76,8 @@ def test_move_starts_no_recovery(root, has_trigger, timeout_s, procedure):
                 path = f"{name}/credentials"
                 shutil.rmtree(cluster.directory / path)
                 shutil.copytree(old_directory / path, cluster.directory / path)
+            elif procedure in ("credentials", "data"):
+                replace_with_copy(cluster.directory / name / procedure)
             else:
                 replace_with_copy(cluster.directory / name)
         cluster.start_processes(*names)

@@ -63,7 +63,11 @@ impl ControlPlane {
         if !self.is_writable() {
             return Err(Refusal::NotWritable);
         }
-        let Recovery { lost_ids, members } = recovery.unwrap_or(&NO_RECOVERY);
+        let Recovery {
+            lost_ids,
+            members,
+            has_served,
+        } = recovery.unwrap_or(&NO_RECOVERY);
         let own_map = self.core.get_map();
         let members = [&self.added_nodes.list_unknown_nodes(&own_map), &members[..]].concat();
         let mut seeds = list_all_targets(&own_map);
@@ -96,7 +100,7 @@ impl ControlPlane {
         }
         let history = (map.find_history()).unwrap_or_else(|| begin_history(lost_ids));
         let map = update_members(Arc::unwrap_or_clone(map), members, lost_ids);
-        self.start_group(map, history, &reports).await
+        self.start_group(map, history, &reports, *has_served).await
     }
 
     async fn survey_nodes(
@@ -140,6 +144,7 @@ impl ControlPlane {
         mut map: ClusterMap,
         history: History,
         reports: &Reports,
+        has_served: bool,
     ) -> Result<(), Refusal> {
         let node = map.find_node(self.node_id).ok_or(Refusal::Unavailable)?;
         let member_id = MemberId::generate(self.node_id);
@@ -147,7 +152,12 @@ impl ControlPlane {
         let own_ids = BTreeSet::from([self.node_id]);
         let mut voters = select_voters(&map, &own_ids, |id| reports.contains_key(&id));
         voters.insert(self.node_id);
+        let is_erased =
+            map.find_history().is_none() && (has_served || count_served_nodes(reports) > 0);
         let group_id = map.start_group(history.build_nonce(rand::random()), voters);
+        if is_erased {
+            map.record_erasure();
+        }
         let admission = Admission {
             group_id,
             member_id,
@@ -191,15 +201,21 @@ impl ControlPlane {
 static NO_RECOVERY: Recovery = Recovery {
     lost_ids: BTreeSet::new(),
     members: Vec::new(),
+    has_served: false,
 };
 
 /// Returns whether a group must start, and the nodes that answered may not start it by themselves.
 pub fn requires_operator(map: &ClusterMap, reports: &Reports) -> bool {
+    count_served_nodes(reports) <= reports.len() / 2
+        && !is_group_viable(map, reports, &BTreeSet::new())
+}
+
+/// Counts the nodes whose state directories say that they have served in the cluster.
+fn count_served_nodes(reports: &Reports) -> usize {
     let origins = reports.values().map(|report| report.list_origin);
-    let served_count = origins
+    origins
         .filter(|origin| *origin == ListOrigin::Cluster)
-        .count();
-    served_count <= reports.len() / 2 && !is_group_viable(map, reports, &BTreeSet::new())
+        .count()
 }
 
 /// Treats those of `lost_ids` that run but cannot write as silent. They can neither vote nor witness.

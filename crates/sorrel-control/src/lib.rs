@@ -57,7 +57,7 @@ pub use health::OUTDATED_KEY_PROBLEM;
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
-pub use runtime_file::{RuntimeFile, get_position_file};
+pub use runtime_file::{RuntimeFile, get_position_file, read_birth_time_ns};
 pub use state_owner::check_state_directory;
 pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
 pub use tuning::Tuning;

@@ -223,6 +223,16 @@ impl Operator {
         lost_ids: &BTreeSet<NodeId>,
         removed_ids: &BTreeSet<NodeId>,
     ) -> Result<(), OperatorError> {
+        self.request_recovery(lost_ids, removed_ids, true).await
+    }
+
+    /// `has_served` is false for a new cluster, whose empty disks have lost nothing.
+    async fn request_recovery(
+        &self,
+        lost_ids: &BTreeSet<NodeId>,
+        removed_ids: &BTreeSet<NodeId>,
+        has_served: bool,
+    ) -> Result<(), OperatorError> {
         let seeds = list_member_targets(&self.seeds);
         let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
         exclude_unwritable_nodes(&mut reports, lost_ids);
@@ -249,6 +259,7 @@ impl Operator {
         let request = Request::Recover(Recovery {
             lost_ids: lost_ids.clone(),
             members: self.seeds.clone(),
+            has_served,
         });
         let response = (self.client).call_node((*node_id, address), &request, RECOVERY_TIMEOUT);
         response.await.map_err(|error| match error {
@@ -324,7 +335,10 @@ impl Operator {
                 });
             }
             if is_late || absent_ids.is_empty() {
-                match self.recover_cluster(&absent_ids, &BTreeSet::new()).await {
+                match self
+                    .request_recovery(&absent_ids, &BTreeSet::new(), false)
+                    .await
+                {
                     // A node has started or stopped since the survey, or the new group is still busy.
                     Err(
                         OperatorError::Refused(_)

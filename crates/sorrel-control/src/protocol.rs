@@ -108,6 +108,8 @@ pub struct Recovery {
     pub lost_ids: BTreeSet<NodeId>,
     /// The nodes that the operator knows of. Maps that were erased no longer list them all.
     pub members: Vec<MemberConfig>,
+    /// The cluster has been formed before, even if no node remembers that.
+    pub has_served: bool,
 }
 
 /// The state of a node.

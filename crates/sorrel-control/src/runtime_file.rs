@@ -3,7 +3,7 @@
 //! A process notes there how far its disk has advanced. If the next one finds that note and the disk
 //! agrees with it, the disk was not rolled back in between.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -116,7 +116,7 @@ impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {
 
     /// Returns when the file was created, if its file system records that. No copy keeps it.
     pub fn read_birth_time_ns(&self) -> Option<u64> {
-        read_birth_time_ns(self.file.as_ref()?)
+        read_birth_time_ns(self.file.as_ref()?.metadata())
     }
 
     /// Like [`Self::write_values`], with an fsync.
@@ -192,12 +192,13 @@ fn open_file(path: &Path) -> io::Result<File> {
 
 fn read_file_id(file: &File) -> io::Result<[u64; 3]> {
     let metadata = file.metadata()?;
-    let birth_time_ns = read_birth_time_ns(file).unwrap_or_default();
+    let birth_time_ns = read_birth_time_ns(file.metadata()).unwrap_or_default();
     Ok([metadata.dev(), metadata.ino(), birth_time_ns])
 }
 
-fn read_birth_time_ns(file: &File) -> Option<u64> {
-    let time = file.metadata().ok()?.created().ok()?;
+/// Returns when the file with `metadata` was created, if its file system records that.
+pub fn read_birth_time_ns(metadata: io::Result<Metadata>) -> Option<u64> {
+    let time = metadata.ok()?.created().ok()?;
     Some(time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos() as u64)
 }
 

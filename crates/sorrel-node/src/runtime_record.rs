@@ -56,7 +56,7 @@ impl RuntimeRecord {
         read_history(self.position_file.as_ref()?)
     }
 
-    pub fn read_durable_file_id(&self) -> Option<u64> {
+    pub fn read_position_birth_time_ns(&self) -> Option<u64> {
         self.position_file.as_ref()?.read_birth_time_ns()
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sorrel_control::read_birth_time_ns;
 use sorrel_net::Role;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
@@ -17,7 +18,7 @@ use sorrel_wire::keys::derive_bytes;
 use super::NodeError;
 use super::runtime_record::RuntimeRecord;
 use sorrel_relay::map::ClusterMap;
-use sorrel_relay::{Node, NodeConfig, NodeOptions};
+use sorrel_relay::{BirthTimes, Node, NodeConfig, NodeOptions};
 
 /// Holds the tombstones of several hundred thousand cells.
 const RESERVE_FILE_BYTES: u64 = 16 << 20;
@@ -103,7 +104,10 @@ pub fn open_node(
     let options = NodeOptions {
         runtime_record: runtime_record.read_history(),
         durable_record: runtime_record.read_durable_history(),
-        durable_file_id: runtime_record.read_durable_file_id(),
+        birth_times: BirthTimes {
+            store: read_birth_time_ns(directory.join(TieredStore::PERMANENT_FILE_NAME).metadata()),
+            durable_file: runtime_record.read_position_birth_time_ns(),
+        },
         noted_loss_number: runtime_record.read_loss_number(),
         ..build_options(config, secrets)?
     };
@@ -141,7 +145,7 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
         node_id: config.node_id,
         runtime_record: None,
         durable_record: None,
-        durable_file_id: None,
+        birth_times: Default::default(),
         noted_loss_number: 0,
         disks_are_never_restored: config.disks_are_never_restored,
         omitted_clause: None,

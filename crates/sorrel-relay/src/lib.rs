@@ -21,9 +21,9 @@ pub use config::{
     ClusterConfig, ControlConfig, FounderList, InvalidValue, MemberConfig, NodeConfig,
 };
 pub use node::{
-    Action, ControlStamp, Counters, DurationHistogram, GatewayEvent, GatewayId, GatewayRequest,
-    Input, MailboxSubscription, Node, NodeOptions, NodeStatus, QueueStatus, QueueStatuses,
-    RateOverrides, RecentLatencies, StartClause, StatusDetails, WriteTimings,
+    Action, BirthTimes, ControlStamp, Counters, DurationHistogram, GatewayEvent, GatewayId,
+    GatewayRequest, Input, MailboxSubscription, Node, NodeOptions, NodeStatus, QueueStatus,
+    QueueStatuses, RateOverrides, RecentLatencies, StartClause, StatusDetails, WriteTimings,
 };
 pub use node_map::NodeMap;
 pub use prefetch::WINDOW_SIZE;

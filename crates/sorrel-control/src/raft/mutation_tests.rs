@@ -146,6 +146,7 @@ fn list_requests() -> Vec<Request> {
         Request::Recover(Recovery {
             lost_ids: BTreeSet::from([NodeId(1)]),
             members: vec![build_member(0)],
+            has_served: true,
         }),
     ];
     requests.into_iter().chain(raft_requests).collect()

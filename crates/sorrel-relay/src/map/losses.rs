@@ -44,6 +44,12 @@ impl ClusterMap {
         })
     }
 
+    /// Records a loss in every shard, in the first map of a history that replaces an erased one.
+    pub fn record_erasure(&mut self) {
+        let result = self.record_losses(|_| true, 0, self.version);
+        result.expect("a new history has shards and no loss number");
+    }
+
     pub(super) fn record_losses(
         &mut self,
         is_lost: impl Fn(&ShardEntry) -> bool,

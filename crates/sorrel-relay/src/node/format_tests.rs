@@ -109,6 +109,7 @@ fn decodes_stored_records_of_the_start_rule() {
     fixtures.assert_samples::<super::context::generations::Record>("generation.txt");
     fixtures.assert_samples::<super::context::partners::ShardRecord>("partners.txt");
     fixtures.assert_samples::<BTreeMap<NodeId, Generation>>("witness-entries.txt");
+    Fixtures::new("node-birth-times", 1).assert_samples::<super::BirthTimes>("birth-times.txt");
 }
 
 #[test]

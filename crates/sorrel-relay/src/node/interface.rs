@@ -23,8 +23,8 @@ pub struct NodeOptions {
     pub runtime_record: Option<DiskHistory>,
     /// That record or an earlier one, from a file that survives a reboot. It can only expose a rollback.
     pub durable_record: Option<DiskHistory>,
-    /// The birth time of that file, in any unit, if its file system has one. It exposes a copy of the file.
-    pub durable_file_id: Option<u64>,
+    /// They expose a store that has been copied.
+    pub birth_times: BirthTimes,
     /// The highest loss number that was saved with these records, or 0.
     pub noted_loss_number: u32,
     /// Every start is handled as after [`Input::NotRestored`].
@@ -48,6 +48,15 @@ pub struct NodeOptions {
     pub scrub_cells_per_s: u64,
     /// Least lifetime of a tombstone.
     pub tombstone_retention: Duration,
+}
+
+/// When the node's files were created, in any unit, if their file systems record that. No copy keeps it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BirthTimes {
+    /// Of the store's log.
+    pub store: Option<u64>,
+    /// Of the file with [`NodeOptions::durable_record`].
+    pub durable_file: Option<u64>,
 }
 
 /// A clause of the start rule that no change of a message can remove.
@@ -90,6 +99,8 @@ pub(super) type SubscriptionId = (GatewayId, Tag);
 pub enum Input {
     /// A request that a [`GatewaySession`](crate::GatewaySession) has opened.
     Gateway(GatewayId, GatewayRequest),
+    /// A link from a gateway is open.
+    GatewayOpened(GatewayId),
     /// The link has ended, and its subscriptions with it.
     GatewayClosed(GatewayId),
     /// A link to the peer is open, whichever side dialed. Earlier messages may be lost.
@@ -160,6 +171,8 @@ pub enum GatewayRequest {
     Ping,
     /// Opens an [ordered subscription](sorrel_wire::ReadAuthorization::OrderedProof).
     SubscribeInOrder(Tag, MailboxSubscription, ReadPosition),
+    /// Answers a `ClockProbe`.
+    ClockEcho(Duration),
 }
 
 impl GatewayRequest {
@@ -212,6 +225,8 @@ pub enum GatewayEvent {
     Pong,
     /// The node is behind with its peer links, so others answer sooner.
     Lagging,
+    /// Like [`PeerMessage::ClockProbe`].
+    ClockProbe(Duration),
 }
 
 /// Aggregates that describe a node.

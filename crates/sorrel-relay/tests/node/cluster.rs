@@ -100,7 +100,7 @@ pub fn build_options() -> NodeOptions {
         node_id: NodeId(0),
         runtime_record: None,
         durable_record: None,
-        durable_file_id: None,
+        birth_times: Default::default(),
         noted_loss_number: 0,
         disks_are_never_restored: false,
         omitted_clause: None,
@@ -555,7 +555,7 @@ impl Cluster {
             GatewayEvent::Response(tag, _)
             | GatewayEvent::Failure(tag, _)
             | GatewayEvent::Redirect(tag, _) => tag,
-            GatewayEvent::Pong => return,
+            GatewayEvent::Pong | GatewayEvent::ClockProbe(_) => return,
             GatewayEvent::Lagging => return self.lagging.extend([index]),
         };
         self.events.entry(*tag).or_default().push(event);

@@ -224,7 +224,7 @@ impl ClusterOptions {
             node_id,
             runtime_record,
             durable_record: None,
-            durable_file_id: None,
+            birth_times: Default::default(),
             noted_loss_number: 0,
             disks_are_never_restored: self.start_defect == Some(StartDefect::UnprovenDiskVotes),
             omitted_clause: match self.start_defect {

@@ -208,6 +208,7 @@ impl Process {
             let session = GatewaySession::new(Arc::clone(&self.channel_cache), world.rng.random());
             self.sessions
                 .insert(gateway, (GatewayId(connection_id.0), session));
+            self.handle_input(world, Input::GatewayOpened(GatewayId(connection_id.0)))?;
         }
         Ok(())
     }

@@ -413,6 +413,44 @@ fn paused_or_isolated_node_votes_again_beside_a_dead_one() -> TestResult {
     Ok(())
 }
 
+/// Only the gateways have heard `A` without a gap.
+#[test]
+fn peer_that_reboots_with_a_wrong_clock_beside_a_dead_node_stops_no_write() -> TestResult {
+    let mut cluster = Cluster::start(ClusterOptions::default())?;
+    cluster.kill_node(C);
+    cluster.run_for(6 * SECOND)?;
+    cluster.shut_down_machine(B);
+    cluster.set_clock_skew(B, 3 * SECOND);
+    cluster.start_node(B);
+    cluster.run_for(10 * SECOND)?;
+
+    cluster.store_cells(A, MailboxIndex(0), 1).map(drop)
+}
+
+#[test]
+fn runtime_file_keeps_the_clock_of_a_peer_that_is_down() -> TestResult {
+    let mut cluster = Cluster::start(ClusterOptions::default())?;
+    cluster.set_clock_skew(C, 3 * SECOND);
+    cluster.store_cells(A, MailboxIndex(0), 1)?;
+    cluster.run_for(3 * SECOND)?;
+    cluster.store_cells(A, MailboxIndex(0), 1)?;
+    cluster.kill_node(C);
+    for _ in 0..2 {
+        cluster.kill_node(A);
+        cluster.start_node(A);
+        cluster.run_for(6 * SECOND)?;
+    }
+    for node_id in [A, B] {
+        cluster.kill_node(node_id);
+    }
+    for node_id in [A, C] {
+        cluster.start_node(node_id);
+    }
+    cluster.run_for(10 * SECOND)?;
+
+    cluster.store_cells(A, MailboxIndex(0), 1).map(drop)
+}
+
 #[test]
 fn peer_that_restarts_with_a_wrong_clock_restarts_no_other_node() -> TestResult {
     let mut cluster = Cluster::start(ClusterOptions::default())?;

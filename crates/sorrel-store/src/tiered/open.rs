@@ -48,6 +48,9 @@ pub struct Environment {
 }
 
 impl TieredStore {
+    /// A file that the store never replaces, but often changes. So a restore of an earlier state copies it.
+    pub const PERMANENT_FILE_NAME: &str = log::FILE_NAMES[0];
+
     /// Opens the store in `directory`, or creates it if the directory is empty or missing. It fails with
     /// [`StoreError::DiskFull`] if the manifest of an earlier release has no space for its upgrade.
     pub fn open(

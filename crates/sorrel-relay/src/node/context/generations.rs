@@ -243,7 +243,7 @@ impl Context {
     /// Ends the reading, because of `evidence` or for lack of any.
     pub fn begin_start(&mut self, evidence: Evidence) -> Result<(), StoreError> {
         self.generations.stage = Stage::Starting(evidence);
-        self.adopt_durable_file()?;
+        self.adopt_files()?;
         self.identity.publish_start(&mut self.store)
     }
 

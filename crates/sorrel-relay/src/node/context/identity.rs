@@ -17,12 +17,12 @@ use super::Context;
 use super::generations::Evidence;
 use crate::map::{Incarnation, NodeState};
 use crate::message::{DiskHistory, Heartbeat, ProcessStart};
-use crate::node::interface::{Action, StartClause};
+use crate::node::interface::{Action, BirthTimes, StartClause};
 use crate::node::metadata::{find_version, load_value, load_versioned, save_value, save_versioned};
 
 const RECORD_KEY: &str = "relay/identity";
 const OBSERVED_KEY: &str = "relay/observed";
-const DURABLE_FILE_KEY: &str = "relay/durable-file";
+const BIRTH_TIMES_KEY: &str = "relay/birth-times";
 
 /// Earlier releases refuse it, and so never vote without updating the partners.
 const RECORD_VERSION: u8 = 2;
@@ -36,8 +36,7 @@ pub struct Identity {
     record_position: LogPosition,
     /// This process has drawn the incarnation in `record`, and no map has had it yet.
     has_drawn_incarnation: bool,
-    /// The position file of the last process has been copied, as in a restore or a move of all files. So it
-    /// may have been rolled back together with the disk.
+    /// The store has been copied, as in a restore or a move, and no original file shows which.
     is_copy: bool,
     start_time: Duration,
     /// The last mutation of cells, epochs or the generation. Saving `observed` does not advance it, or
@@ -271,14 +270,14 @@ impl Context {
             self.start_incarnation()?;
         } else {
             self.partners.require_start_pulls();
-            if self.is_durable_file_copied()? && !self.options.disks_are_never_restored {
+            if self.is_store_an_unchecked_copy()? && !self.options.disks_are_never_restored {
                 self.identity.is_copy = true;
                 // Copies would confirm each other's generations.
                 self.witness_entries.forget_entries(&mut self.store)?;
             }
         }
         if !self.identity.is_copy {
-            self.adopt_durable_file()?;
+            self.adopt_files()?;
         }
         match self.options.disks_are_never_restored {
             true => self.declare_not_restored(),
@@ -286,23 +285,25 @@ impl Context {
         }
     }
 
-    /// An older file says nothing about the disk, since a deployment may have included it.
-    fn is_durable_file_copied(&self) -> Result<bool, StoreError> {
-        let previous_start = self.identity.record.starts.iter().nth_back(1);
-        let is_current = Option::zip(self.options.durable_record, previous_start)
-            .is_some_and(|(noted, start)| noted.boot_id == start.boot_id);
-        let stored_id: Option<u64> = load_value(&self.store, DURABLE_FILE_KEY)?;
-        let file_ids = stored_id.zip(self.options.durable_file_id);
-        Ok(is_current && file_ids.is_some_and(|(stored_id, id)| stored_id != id))
+    /// An original position file would have exposed a rollback of the copy.
+    fn is_store_an_unchecked_copy(&self) -> Result<bool, StoreError> {
+        let stored: BirthTimes = load_value(&self.store, BIRTH_TIMES_KEY)?.unwrap_or_default();
+        let current = self.options.birth_times;
+        let has_original_position =
+            self.options.durable_record.is_some() && stored.durable_file == current.durable_file;
+        let store_times = stored.store.zip(current.store);
+        Ok(
+            store_times.is_some_and(|(stored, current)| stored != current)
+                && !has_original_position,
+        )
     }
 
-    /// Makes the position file the original, so that only a later copy of it counts as one.
-    pub fn adopt_durable_file(&mut self) -> Result<(), StoreError> {
+    /// Makes the current files the originals.
+    pub fn adopt_files(&mut self) -> Result<(), StoreError> {
         self.identity.is_copy = false;
-        if let Some(file_id) = self.options.durable_file_id
-            && load_value(&self.store, DURABLE_FILE_KEY)? != Some(file_id)
-        {
-            save_value(&mut self.store, DURABLE_FILE_KEY, &file_id)?;
+        let stored: BirthTimes = load_value(&self.store, BIRTH_TIMES_KEY)?.unwrap_or_default();
+        if stored != self.options.birth_times {
+            save_value(&mut self.store, BIRTH_TIMES_KEY, &self.options.birth_times)?;
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 //!
 //! No link survives such a restore, and the machine's monotonic clock continues from the snapshot. So a new
 //! link counts only if its peer's wall clock has not gained on that clock, or after a round trip on a link that
-//! counts. If neither happens, the process ends, and the next start is [unproven](super::generations).
+//! counts, which may be a gateway's. If neither happens, the process ends, and the next start is
+//! [unproven](super::generations).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use sorrel_wire::frame::NodeId;
 use super::Context;
 use crate::NodeMap;
 use crate::message::PeerMessage;
-use crate::node::interface::StartClause;
+use crate::node::interface::{GatewayEvent, GatewayId, StartClause};
 
 /// A peer's clock may gain this much between two links. A reboot can change it by a second.
 const MAX_GAIN_MS: i64 = 2_000;
@@ -31,9 +32,13 @@ pub struct PeerClocks {
     own_offset_ms: i64,
     /// From each peer's heartbeats with the least delay.
     offsets_ms: NodeMap<i64>,
-    /// The highest of those, or that of the previous process. It stands for a peer that has not been heard.
+    /// The highest of those and of `saved_offset_ms`. It stands for a peer that has not been heard.
     max_offset_ms: Option<i64>,
+    /// That of the previous process.
+    saved_offset_ms: Option<i64>,
     unverified_links: BTreeMap<NodeId, UnverifiedLink>,
+    /// When each gateway's link opened, until it counts. Its requests need not wait for that.
+    gateway_links: BTreeMap<GatewayId, Option<Duration>>,
 }
 
 #[derive(Default)]
@@ -47,7 +52,8 @@ struct UnverifiedLink {
 
 impl PeerClocks {
     pub fn set_origin(&mut self, origin: Duration, max_offset_ms: Option<i64>) {
-        (self.origin, self.max_offset_ms) = (origin, max_offset_ms);
+        self.origin = origin;
+        (self.max_offset_ms, self.saved_offset_ms) = (max_offset_ms, max_offset_ms);
     }
 
     pub fn set_wall_time(&mut self, now: Duration, wall_time: Duration) {
@@ -92,6 +98,9 @@ impl PeerClocks {
 
     /// Verifies the links that were open when the probe of this echo was sent.
     pub fn record_echo(&mut self, sent_at: Duration) {
+        for opened_at in self.gateway_links.values_mut() {
+            opened_at.take_if(|opened_at| *opened_at <= sent_at);
+        }
         let links = (self.unverified_links).extract_if(.., |_, link| link.opened_at <= sent_at);
         for (node_id, link) in Vec::from_iter(links) {
             if let Some(offset_ms) = link.gained_offset_ms {
@@ -100,11 +109,26 @@ impl PeerClocks {
         }
     }
 
+    pub fn record_gateway_echo(&mut self, gateway_id: GatewayId, sent_at: Duration) {
+        if self.gateway_links.get(&gateway_id) == Some(&None) {
+            self.record_echo(sent_at);
+        }
+    }
+
+    pub fn forget_gateway_link(&mut self, gateway_id: GatewayId) {
+        self.gateway_links.remove(&gateway_id);
+    }
+
     fn record_offset(&mut self, node_id: NodeId, offset_ms: i64) {
         let previous_ms = self.offsets_ms.get(&node_id).copied().unwrap_or(i64::MIN);
         let offset_ms = offset_ms.max(previous_ms.saturating_sub(OFFSET_DECAY_MS));
         self.offsets_ms.insert(node_id, offset_ms);
-        self.max_offset_ms = self.offsets_ms.values().copied().max();
+        self.max_offset_ms = self
+            .offsets_ms
+            .values()
+            .copied()
+            .max()
+            .max(self.saved_offset_ms);
     }
 
     fn read_monotonic_ms(&self, now: Duration) -> i64 {
@@ -113,15 +137,24 @@ impl PeerClocks {
 }
 
 impl Context {
-    /// For a new link. A machine that has heard no peer since its boot has nothing to compare, and no vote.
+    /// For a new link to a peer.
     pub fn require_clock_check(&mut self, node_id: NodeId) {
-        if self.peer_clocks.max_offset_ms.is_some()
-            && !self.options.disks_are_never_restored
-            && self.options.applies(StartClause::NewLinkNeedsClockCheck)
-        {
+        if self.needs_clock_checks() {
             let links = &mut self.peer_clocks.unverified_links;
             links.entry(node_id).or_default().opened_at = self.now;
         }
+    }
+
+    pub fn record_gateway_link(&mut self, gateway_id: GatewayId) {
+        let opened_at = self.needs_clock_checks().then_some(self.now);
+        self.peer_clocks.gateway_links.insert(gateway_id, opened_at);
+    }
+
+    /// A machine that has heard no peer since its boot has nothing to compare, and no vote.
+    fn needs_clock_checks(&self) -> bool {
+        self.peer_clocks.max_offset_ms.is_some()
+            && !self.options.disks_are_never_restored
+            && self.options.applies(StartClause::NewLinkNeedsClockCheck)
     }
 
     /// Accounts for one tick, and probes the links that count while another does not.
@@ -132,8 +165,15 @@ impl Context {
             link.tick_count += u32::from(link.gained_offset_ms.is_some());
             link.tick_count > 0 || self.peers.get_peer(*node_id).is_connected()
         });
-        if links.is_empty() {
+        let gateway_links = &self.peer_clocks.gateway_links;
+        if links.is_empty() && gateway_links.values().all(Option::is_none) {
             return;
+        }
+        let has_gain = links.values().any(|link| link.tick_count > 0);
+        let verified =
+            (gateway_links.iter()).filter(|(_, opened_at)| has_gain && opened_at.is_none());
+        for gateway_id in Vec::from_iter(verified.map(|(gateway_id, _)| *gateway_id)) {
+            self.send_event(gateway_id, GatewayEvent::ClockProbe(self.now));
         }
         let mut node_ids = self.peers.list_neighbors();
         node_ids.retain(|id| self.peers.get_peer(*id).is_heard());
