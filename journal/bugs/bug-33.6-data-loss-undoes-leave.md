@@ -18,13 +18,9 @@ A cluster whose disks were all erased formed again without a notice. The backup 
 1. A directory is created, and copied or moved. It syncs for the first time, with a new relay.
 2. It is created and copied. The original adds a member, both sleep, and all of the relay's disks are erased. The copy syncs for the first time.
 
-<<<<<<< HEAD
-Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again. A relay that knows that it has served before, from a fact outside its disks, could decide it.
-
-An independent model upheld this for snapshots, and refuted it for a detected copy, whose wait a forced removal of its own ID would end. That wait was the behavior before 20.151, and stopped each moved directory on a healthy relay. So the bug stays open.
-=======
 Nothing that the device stores before the copy differs, and nothing later reaches the copy. A wait for the original never ends in the first. For a snapshot that keeps its files' identity, the first execution is every new group. So the default is `LostHistory` and `sent`, and the members get the blob once one of them has repeated the log and the copy has synced again.
->>>>>>> 3c597472 (Record a loss after an erasure, and refine the checks of clocks and copies)
+
+An independent model upheld this for snapshots, and refuted it for a detected copy, whose wait a forced removal of its own ID would end. That wait was the behavior before 20.151, and stopped each moved directory on a healthy relay.
 
 **Fix on the relay.** The relay can decide it. A group that starts from the initial map records a loss in every shard, if a node's state directory says that it has served, or the operator has run `recover`. That leaves
 only an operator who replaces all machines and runs `form`, which states that the cluster is new. The cost is that of a loss notice, in every shard and for good.
