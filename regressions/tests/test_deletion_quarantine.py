@@ -99,3 +99,29 @@ def test_blobs_behind_a_deletion_arrive_after_relay_data_loss(root, has_trigger)
         wait_until(lambda: expected_blobs <= set(recipient.list_blobs()), 45)
         blobs = recipient.list_blobs()
     assert expected_blobs <= set(blobs), recipient.events[-3:]
+
+
+@pytest.mark.parametrize(
+    "syncs_after_upgrade", [pytest.param(False, marks=pytest.mark.known_issue("76.1")), True]
+)
+def test_deletion_from_before_the_upgrade_outlasts_its_author(
+    root, has_trigger, fourth_release, syncs_after_upgrade
+):
+    """Bug 76.1. The laptop is dormant while the backup removes the phone."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone_id, secret_id = phone.get_id(), send_blob(phone, b"secret")
+    sync_devices([laptop, phone], 2)
+    backup = phone.copy_directory("backup")
+    if not has_trigger:
+        cluster.upgrade_program()
+    phone.run_command("delete", secret_id)
+    if has_trigger:
+        cluster.upgrade_program()
+    if syncs_after_upgrade:
+        phone.receive_synced_inbox()
+    wait_until(lambda: backup.run_recv(1) and backup.get_id() != phone_id, 60)
+
+    backup.remove_device(phone_id, "--force")
+
+    assert decode_blobs(laptop.receive_synced_inbox()) == []

@@ -37,7 +37,7 @@ pub(crate) enum MarkerWrite {
     #[default]
     Unstarted,
     Reading(Address, Requests),
-    Writing(Requests),
+    Writing(Vec<RecordId>, Requests),
     Confirmed,
 }
 
@@ -69,13 +69,14 @@ pub(crate) fn derive_deletion_marker(id: RecordId) -> ReaderToken {
 }
 
 impl MarkerWrite {
-    /// `ids` are the last `sent` deletion of the member `own_id`, and its later ones.
+    /// `ids` are the last `sent` deletion of the member `own_id`, and its later ones. Returns the marked ones
+    /// once, when they are confirmed.
     pub fn drive_requests(
         &mut self,
         (own_id, ids): (DeviceId, &[RecordId]),
         roster: &Roster,
         context: &mut Context,
-    ) {
+    ) -> Option<Vec<RecordId>> {
         if let (Self::Unstarted, Some(address)) = (&self, derive_address(own_id, roster)) {
             let requests = start_read(&address);
             *self = Self::Reading(address, requests);
@@ -85,7 +86,9 @@ impl MarkerWrite {
         {
             // Of a long series, the last one proves the others once it has arrived.
             let ids = ids.iter().take(MAX_MARKER_COUNT - 1).chain(ids.last());
-            let markers = DeletionMarkers::from_iter(ids.copied().map(derive_deletion_marker));
+            let ids = Vec::from_iter(BTreeSet::from_iter(ids.copied()));
+            let markers =
+                DeletionMarkers::from_iter(ids.iter().copied().map(derive_deletion_marker));
             let mut stale_markers = &get_markers(responses) - &markers;
             let mut requests = Requests::default();
             // A marker that the read has shown may be on a minority.
@@ -95,13 +98,14 @@ impl MarkerWrite {
                 let (append, marker) = (Vec::new(), TokenUpdate { token, replaced });
                 requests.push(address, WriteOperation::MarkedAppend { append, marker });
             }
-            *self = Self::Writing(requests);
+            *self = Self::Writing(ids, requests);
         }
-        if let Self::Writing(requests) = self
-            && requests.poll(context).is_some()
-        {
-            *self = Self::Confirmed;
-        }
+        let Self::Writing(ids, requests) = self else {
+            return None;
+        };
+        let ids = requests.poll(context).map(|_| std::mem::take(ids))?;
+        *self = Self::Confirmed;
+        Some(ids)
     }
 }
 

@@ -11,6 +11,7 @@ use sorrel_wire::codec;
 
 use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::base::encoding::{Tagged, positional};
+use crate::base::identity::DeviceId;
 use crate::base::record::{BlobId, RecordId};
 use crate::base::storage::StorageResult;
 use crate::history::{MAX_LISTED_RECORDS, StoredRecord};
@@ -40,6 +41,10 @@ pub(crate) struct StoredDeletionQueue {
     #[cbor(n(5), with = "positional")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_sent_id: Option<RecordId>,
+    /// The own ID whose markers were last written, and their deletions. `None` until the upgrade has looked for one.
+    #[cbor(n(6), with = "positional")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    marked_ids: Option<(DeviceId, Vec<RecordId>)>,
 }
 
 /// A value of [`Table::DeletionQueue`].
@@ -185,6 +190,29 @@ impl DeletionQueue {
         is_sent(id.into()).then(|| {
             self.stored.last_sent_id = self.stored.unsent_ids.pop_front();
             id
+        })
+    }
+
+    /// Returns whether release 0.4.0 may have left a `sent` deletion, of which this queue does not know.
+    pub fn may_lack_sent_id(&self) -> bool {
+        self.stored.marked_ids.is_none() && self.list_marked_ids().is_empty()
+    }
+
+    pub fn adopt_sent_id(&mut self, own_id: DeviceId, id: Option<RecordId>) {
+        self.stored.last_sent_id = id;
+        self.record_markers(own_id, Vec::new());
+    }
+
+    pub fn record_markers(&mut self, own_id: DeviceId, ids: Vec<RecordId>) {
+        self.stored.marked_ids = Some((own_id, ids));
+    }
+
+    /// Returns whether the last `sent` deletion has no marker of `own_id`. It then precedes the upgrade, this ID or the
+    /// second member, or is from the middle of a long series.
+    pub fn lacks_marker(&self, own_id: DeviceId) -> bool {
+        let marked_ids = self.stored.marked_ids.as_ref();
+        self.stored.last_sent_id.is_some_and(|id| {
+            marked_ids.is_none_or(|(device_id, ids)| *device_id != own_id || !ids.contains(&id))
         })
     }
 

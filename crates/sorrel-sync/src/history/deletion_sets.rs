@@ -73,7 +73,7 @@ impl History {
         *self.has_deletions
     }
 
-    fn list_deletion_ids(&self, database: &mut Database) -> StorageResult<BTreeSet<RecordId>> {
+    pub fn list_deletion_ids(&self, database: &mut Database) -> StorageResult<BTreeSet<RecordId>> {
         let mut ids = BTreeSet::new();
         let mut scan = PagedScan::<StoredDeletion>::with_prefix(Key::new(Table::Deletion));
         while *self.has_deletions

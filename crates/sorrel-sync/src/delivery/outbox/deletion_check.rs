@@ -25,6 +25,12 @@ pub(super) struct DeletionCheck {
 }
 
 impl Outbox {
+    /// Starts a check, and so a write of the markers, unless one is running.
+    pub fn start_deletion_check(&mut self, history: &History, reader: &mut Reader) {
+        self.deletion_check.is_needed = true;
+        (self.deletion_check).request_token(&self.stored.streams, history, reader);
+    }
+
     /// Returns the write of the markers for which deletions wait.
     pub fn get_marker_write(&mut self) -> Option<&mut MarkerWrite> {
         let check = &mut self.deletion_check;

@@ -4,9 +4,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Components;
-use crate::base::identity::DeviceId;
+use crate::base::identity::{DeviceId, Identity};
 use crate::base::storage::StorageResult;
 use crate::delivery::deletion_markers::EvidenceRead;
+use crate::roster::group::Group;
 use crate::transport::context::Context;
 
 impl Components {
@@ -15,8 +16,37 @@ impl Components {
         if let Some(write) = self.outbox.get_marker_write() {
             let ids = self.deletions.list_marked_ids();
             let own_id = self.identities.get_current_id();
-            write.drive_requests((own_id, &ids), &self.roster, context);
+            if let Some(ids) = write.drive_requests((own_id, &ids), &self.roster, context) {
+                self.deletions.record_markers(own_id, ids);
+            }
         }
+    }
+
+    /// Starts a write of the markers if the last `sent` deletion has none.
+    pub(super) fn mark_sent_deletion(
+        &mut self,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        if self.history.has_any_deletion() && self.deletions.may_lack_sent_id() {
+            let ids = self.history.list_deletion_ids(&mut context.database)?;
+            let find_last_id = |identity: &Identity| {
+                ids.iter()
+                    .copied()
+                    .rfind(|id| id.author == identity.device_id)
+            };
+            let last_id = self
+                .identities
+                .get_all()
+                .iter()
+                .rev()
+                .find_map(find_last_id);
+            self.deletions.adopt_sent_id(group.own_id, last_id);
+        }
+        if !group.peers.is_empty() && self.deletions.lacks_marker(group.own_id) {
+            (self.outbox).start_deletion_check(&self.history, &mut self.reader);
+        }
+        Ok(())
     }
 
     /// Claims a snapshot for each device that the app has removed. Returns whether all have one. The epoch is usable.
