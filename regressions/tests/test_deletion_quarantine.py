@@ -6,7 +6,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.deletions import request_deletion, select_gateway, send_blob
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
-from harness.processes import SORREL, require, wait_until
+from harness.processes import SORREL, require, require_condition, wait_until
 
 NOTES = create_notes(3)
 
@@ -120,7 +120,7 @@ def test_deletion_from_before_the_upgrade_outlasts_its_author(
         cluster.upgrade_program()
     if syncs_after_upgrade:
         phone.receive_synced_inbox()
-    wait_until(lambda: backup.run_recv(1) and backup.get_id() != phone_id, 60)
+    require_condition(lambda: backup.run_recv(1) and backup.get_id() != phone_id, "no new ID")
 
     backup.remove_device(phone_id, "--force")
 

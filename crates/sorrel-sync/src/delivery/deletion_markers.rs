@@ -64,8 +64,12 @@ pub(crate) struct EvidenceRead {
     pub has_left: bool,
 }
 
-pub(crate) fn derive_deletion_marker(id: RecordId) -> ReaderToken {
-    ReaderToken(derive_bytes("deletion marker", &[&id.position.hash.0]))
+/// Returns the marker of the deletion `id` in the mailbox of `owner_id`. It links that to no other mailbox.
+pub(crate) fn derive_deletion_marker(owner_id: DeviceId, id: RecordId) -> ReaderToken {
+    ReaderToken(derive_bytes(
+        "deletion marker",
+        &[&owner_id.0, &id.position.hash.0],
+    ))
 }
 
 impl MarkerWrite {
@@ -87,8 +91,9 @@ impl MarkerWrite {
             // Of a long series, the last one proves the others once it has arrived.
             let ids = ids.iter().take(MAX_MARKER_COUNT - 1).chain(ids.last());
             let ids = Vec::from_iter(BTreeSet::from_iter(ids.copied()));
-            let markers =
-                DeletionMarkers::from_iter(ids.iter().copied().map(derive_deletion_marker));
+            let markers = DeletionMarkers::from_iter(
+                ids.iter().map(|&id| derive_deletion_marker(own_id, id)),
+            );
             let mut stale_markers = &get_markers(responses) - &markers;
             let mut requests = Requests::default();
             // A marker that the read has shown may be on a minority.

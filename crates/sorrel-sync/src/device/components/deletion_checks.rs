@@ -336,11 +336,10 @@ impl Components {
                 entry.parent = deletion.record.header.parent;
                 entry.previous_id = DeletionList::decode(&deletion.payload).find_previous_id();
                 entry.senders.push(sender);
-                let marker = derive_deletion_marker(deletion.record.id);
-                entry.is_marked |= [sender, deletion.record.id.author]
-                    .iter()
-                    .filter_map(|id| snapshots.get(id))
-                    .any(|markers| markers.contains(&marker));
+                entry.is_marked |= [sender, deletion.record.id.author].iter().any(|&id| {
+                    let marker = derive_deletion_marker(id, deletion.record.id);
+                    (snapshots.get(&id)).is_some_and(|markers| markers.contains(&marker))
+                });
                 let has_snapshot = snapshots.contains_key(&sender);
                 entry.accepts_heard_head |=
                     is_final && !has_snapshot && self.is_undecided((sender, state), &deletion);
