@@ -59,4 +59,4 @@ The narrowed rules accept 310 real groups of `dormant_deletions` and `family_del
 | 6fbd7820 | As strict: 1,500 cells/s with the same bounds, and the rate uses the real interval. The node is now an eighth of a cluster, because the limit is the cluster's. |
 | 34603f62 | The old test was wrong, as no protocol closes the window of [16.5](../bugs/bug-16.5-partition-during-move-stops-shard.md). It was an expected failure, and a deterministic test asserts the wait. Real processes still get 3 partitions instead of 30. |
 | 403a6196 | As strict for passing tests, which had 180 s then too. An expected failure has 180 s instead of 30 s, so a stall between those can still pass for a fix. |
-| 557b036d | The old check was wrong, since a failed write is repeated. **The new one is still wider**: it is polled, and each failure permits all three blobs again. |
+| 557b036d | The old check was wrong, since a failed write is repeated. **The new one is still wider**: each failed write permits all three blobs again. |
