@@ -36,7 +36,9 @@ def list_seeds(key_file):
 class Operator:
     def __init__(self, root, seed):
         self.root, self.rng, self.event_count = root, random.Random(seed), 0
-        self.machines = Cluster(root, options=["--shards", 8]).start_all()
+        self.machines = Cluster(root, options=["--shards", 8])
+        self.machines.add_notifier("https://push.example")
+        self.machines.start_all()
         address = f"{self.machines.network.get_address('gateway-0')}:{PORT}"
         self.machines.run_command("set-public-address", address)
         self.key_file = root / "offline.toml"
@@ -74,7 +76,7 @@ class Operator:
         self.backups.append(self.copy_to_new_directory(self.directory))
 
     def list_names(self):
-        return self.machines.nodes + self.machines.gateways
+        return [*self.machines.nodes, *self.machines.gateways, "notifier"]
 
     def deploy_files(self, names):
         print("deploy", *names)
@@ -127,7 +129,7 @@ class Operator:
             self.event_count += 1
             match self.rng.choice(["deploy", "restore", "restore", "node", "gateway"]):
                 case "deploy":
-                    self.deploy_files(self.rng.sample(self.list_names(), 2))
+                    self.deploy_files(self.rng.sample(self.list_names()[:-1], 2))
                 case "restore":
                     is_restored |= self.restore_backup(self.rng.choice(self.backups))
                 case kind:
@@ -199,6 +201,7 @@ def test_no_leaked_secret_works_after_the_rotations(root, seed, timeout_s):
     assert not can_connect(machines, "anchor", replace_token(leaked_url, url.split("/")[5]))
     relay_keys = load_toml(leaked / "node-0/credentials/secrets.toml")["relay_keys"]
     secrets = tokens + [key["seed"] for key in relay_keys] + [read_key(leaked)]
+    secrets += [load_toml(leaked / "notifier/secrets.toml")[key] for key in ("seed", "vapid_key")]
     secrets += list_seeds(leaked / "operator/signing-key.toml")
     for path, contents in read_files(operator.directory).items():
         assert not any(secret.encode() in contents for secret in secrets), path
