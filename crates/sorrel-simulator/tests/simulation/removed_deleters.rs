@@ -190,6 +190,37 @@ fn dormant_member_applies_each_sent_deletion_after_a_removal_without_the_heads()
     wake_and_converge(&mut simulation);
 }
 
+/// The relay keeps no marker for the middle of the series, in which the upload ends.
+#[test]
+fn dormant_member_applies_an_interrupted_series_of_deletions() {
+    let mut simulation = Simulation::from_seed(10);
+    let [laptop, phone] = simulation.create_group();
+    let blobs = simulation.send_blobs(laptop, 48 * 256, 8);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    let link = LinkProperties {
+        bits_per_second: 1_000_000,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(phone, link);
+    simulation.delete_blobs(phone, &blobs);
+    // Each deletion has about 16 cells.
+    simulation.run_until(|simulation| simulation.count_stored_cells(laptop).data_cells > 35 * 16);
+    simulation.destroy(phone);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+    simulation.force_removal(copy, phone);
+
+    wake_and_converge(&mut simulation);
+
+    let deletion_count = count_deletions(&mut simulation, laptop);
+    assert!(
+        (32..48).contains(&deletion_count),
+        "deletion_count={deletion_count}"
+    );
+}
+
 #[test]
 fn marked_deletion_proves_earlier_ones_across_a_gap() {
     let mut simulation = Simulation::from_seed(9);

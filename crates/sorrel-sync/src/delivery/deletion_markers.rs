@@ -56,7 +56,7 @@ pub(crate) struct EvidenceRead {
     snapshot: Option<(Slot, Requests)>,
     /// If it has added this device: the change, and the read of the reservation.
     reservation: Option<(ChangeId, Requests)>,
-    /// `None` if no removal has returned, or only that of release 0.4.0.
+    /// `None` if no removal has returned, or only that of release 0.4.0, or if the snapshot may be incomplete.
     pub markers: Option<DeletionMarkers>,
     /// Its deletions before it has added this device.
     pub digests: Vec<DeletionDigest>,
@@ -184,7 +184,10 @@ impl EvidenceRead {
             && let Some(value) = poll_slot(requests)
         {
             let open_value = |value| slot.open::<Vec<ReaderToken>>(&value).unwrap_or_default();
-            self.markers = value.map(open_value).map(DeletionMarkers::from_iter);
+            // Its author may have omitted some. A device that can write so many before its removal can also delete.
+            let is_complete = |markers: &Vec<_>| markers.len() < MAX_MARKER_COUNT;
+            let markers = value.map(open_value).filter(is_complete);
+            self.markers = markers.map(DeletionMarkers::from_iter);
             self.snapshot = None;
         }
         if let Some((change_id, requests)) = &mut self.reservation
