@@ -15,7 +15,10 @@ use crate::base::identity::{DeviceId, PublicIdentity, Secret};
 use crate::base::limits::MAX_GROUP_DEVICES;
 use crate::base::storage::StorageResult;
 use crate::base::time::Backoff;
-use crate::base::timing::{FULL_GROUP_BACKOFF, UNEXPLAINED_SEAL_BACKOFF, WELCOME_BACKOFF};
+use crate::base::timers::Timer;
+use crate::base::timing::{
+    FULL_GROUP_BACKOFF, UNEXPLAINED_SEAL_BACKOFF, UNEXPLAINED_SEAL_TIMEOUT, WELCOME_BACKOFF,
+};
 use crate::roster::{
     Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
     open_welcome, store_inherited,
@@ -51,7 +54,7 @@ pub(crate) struct ClaimPermits {
     pub may_replace_original: bool,
     /// The `Empty` entry that follows a `Leave`.
     pub may_replace_secret: bool,
-    /// The `Empty` entry of an epoch that is sealed without one.
+    /// The `Empty` entry of an epoch that is sealed without one, before [`Timer::UnexplainedSeal`] expires.
     pub may_end_sealed_epoch: bool,
 }
 
@@ -223,6 +226,7 @@ impl Membership {
             let change = match roster.get_listing(identity.device_id) {
                 None => Change::Continue(identity.public_identity.clone()),
                 Some(_) if permits.may_end_sealed_epoch => Change::Empty,
+                Some(_) if context.timers.is_expired(Timer::UnexplainedSeal) => Change::Empty,
                 Some(_) => return self.await_lost_entry(roster, context),
             };
             let change_id = ChangeId(context.rng.random());
@@ -240,6 +244,7 @@ impl Membership {
     /// Reads the next slot again. A member's final drain can repeat a lost seal before its replay has repeated the
     /// entry, and a claim would then fork the log.
     fn await_lost_entry(&mut self, roster: &Roster, context: &mut Context) -> StorageResult {
+        (context.timers).start(Timer::UnexplainedSeal, UNEXPLAINED_SEAL_TIMEOUT);
         if self.read_backoff.is_ready(&context.timers) {
             context.record_failure(&mut self.read_backoff, UNEXPLAINED_SEAL_BACKOFF);
             let address = roster.get_next_slot(&mut context.database)?.get_address();
@@ -298,6 +303,7 @@ impl Membership {
             }
             (Step::ReadEntry { .. } | Step::ClaimEntry | Step::ReplaceSecret, Some(value)) => {
                 self.has_won_slot |= self.claimed_value.take().as_ref() == Some(&value);
+                context.timers.stop(Timer::UnexplainedSeal);
                 return roster.apply_value(&value, identities, database);
             }
             (Step::ReadEntry { follows_seal }, None) => {
