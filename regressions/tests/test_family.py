@@ -44,7 +44,10 @@ def list_note_ids(inbox):
 
 
 def test_family_replaces_three_phones_beside_two_dormant_members(root):
-    cluster, generator = Cluster(root).start_all(), random.Random(1)
+    cluster, generator = Cluster(root), random.Random(1)
+    # One address causes the releases of 18 months within minutes.
+    cluster.set_option(cluster.gateways, "exempt_networks", ["10.77.0.0/16"])
+    cluster.start_all()
     devices = create_group(cluster, "phone partner laptop tablet", release_after="5s")
     phone, partner, laptop, tablet = devices
     for device in devices:

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sorrel_simulator::device::{DeviceHandle, Presence, SECOND, Simulation};
 
-use crate::SMALL_BLOB_BYTES;
+use crate::{SMALL_BLOB_BYTES, send_until_sent};
 
 /// Wakes `device` for one sync.
 fn run_sync(simulation: &mut Simulation, device: DeviceHandle) {
@@ -26,6 +26,26 @@ fn one_sync_of_each_device_delivers_a_blob() {
     }
 
     assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+/// Bug 69.1.
+#[test]
+fn sync_ends_while_the_relay_refuses_a_release() {
+    let mut simulation = Simulation::from_seed(2);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    // A release of a few cells would fit the reserved budget.
+    let blobs = send_until_sent(&mut simulation, phone, 10);
+    simulation.refuse_releases();
+    simulation.delete_blobs(phone, &blobs);
+    simulation.run_for(SECOND);
+
+    simulation.start_sync(phone);
+    simulation.run_for(10 * SECOND);
+
+    assert_eq!(simulation.count_running_syncs(phone), 0);
+    simulation.cancel_update_faults();
+    simulation.run_until(|simulation| simulation.count_stored_cells(laptop).data_cells == 1);
 }
 
 /// A client's sync returns `Waiting`, and `recv` times out, unless `repair_steps` increases.

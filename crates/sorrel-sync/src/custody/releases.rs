@@ -120,9 +120,10 @@ impl Releases {
         self.active.clear();
     }
 
-    /// Iterates over the owners with a step in flight, and the numbers of their tasks.
+    /// Iterates over the owners with a step in flight that is not refused, and the numbers of their tasks.
     pub fn iterate_backlog(&self) -> impl Iterator<Item = (DeviceId, Range<u64>)> {
-        self.active.keys().map(|&owner_id| {
+        let steps = (self.active.iter()).filter(|(_, step)| step.requests.get_refusal().is_none());
+        steps.map(|(&owner_id, _)| {
             let start = self.finished_counts.get(&owner_id).copied().unwrap_or(0);
             let task_count = self.tasks.get(&owner_id).map_or(0, Vec::len);
             (owner_id, start..start + task_count as u64)

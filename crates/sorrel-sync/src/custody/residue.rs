@@ -39,8 +39,10 @@ struct Probe {
 }
 
 impl ResidueChecks {
+    /// Returns whether a check is running that is not held up by a refusal.
     pub fn is_busy(&self) -> bool {
-        !self.0.is_empty()
+        let is_refused = |probe: &Probe| probe.requests.get_refusal().is_some();
+        (self.0.values()).any(|check| !check.probe.as_ref().is_some_and(is_refused))
     }
 
     /// All mailboxes are drained.
