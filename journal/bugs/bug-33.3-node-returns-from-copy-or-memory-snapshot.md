@@ -22,11 +22,11 @@ counts only after a round trip on a link that counts, also a gateway's. Without 
 | A margin below 2 s | A reboot sets the clock from one with a resolution of a second. Beside a dead node, that reboot would wait. |
 | The hypervisor's generation ID | Linux does not let a process read it. |
 
-**Cost.** 6 bytes per heartbeat. A machine that was suspended until its links closed starts as after a power loss. So does a node that has kept no link to any peer or gateway, if every peer that it then reaches has a clock that has jumped ahead.
+**Cost.** 11 bytes per heartbeat. A machine that was suspended until its links closed starts as after a power loss. So does a node that has kept no link to any peer or gateway, if every peer that it then reaches has a clock that has jumped ahead.
 
-**Remainder.** The clocks show nothing if the restore follows the snapshot within 2 s, if the hypervisor advances the monotonic clock, or if the first peer was restored too or has set its clock back.
+**Remainder.** The clocks show nothing if the restore follows the snapshot within 2 s, if the hypervisor advances the monotonic clock, or if the first peer has set its clock back. A peer or gateway on another machine that is restored with this one refutes the gain ([77.3](bug-77.3-neighbor-on-the-same-machine.md)).
 The finder's QEMU script restores after 0.5 s, and still fails. With 3 s between the two it fails before the fix and passes with it (one run each). The control group's links are not checked during those 3 s.
 A backup that overwrites the runtime file in place keeps its identity.
 
 **Test.** `test_return_to_the_original_directory_hides_no_sent_blob`; `lost_time` in `sorrel-node`; in the relay simulator `node_that_returns_to_a_snapshot_with_memory_pulls_from_its_partners`, `runtime_file_from_a_snapshot_with_memory_proves_no_start`,
-and four tests that no pause, partition or wrong clock causes a restart. `return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write` is the expected failure.
+and four tests that no pause, partition or wrong clock causes a restart. `return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write` and `return_of_two_machines_to_snapshots_with_memory_hides_no_write` are the expected failures.

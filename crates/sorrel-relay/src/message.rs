@@ -193,6 +193,8 @@ pub struct Heartbeat {
     pub is_request: bool,
     /// Its wall clock, in milliseconds since 1970.
     pub wall_time_ms: u64,
+    /// Equal for the processes of one running machine, or 0.
+    pub machine_id: u32,
 }
 
 /// A period in which a node only drops partners. Its witnesses store each one before its disk does.

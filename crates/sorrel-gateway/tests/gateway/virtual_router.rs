@@ -53,7 +53,7 @@ impl VirtualRouter {
         let mut round_trips = Vec::new();
         for (node_id, round_trip_ms) in (0..).map(NodeId).zip(round_trips_ms) {
             router.add_node(node_id);
-            router.handle_link_opened(node_id);
+            router.handle_link_opened(node_id, now);
             round_trips.push(Duration::from_millis(*round_trip_ms));
         }
         Self {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sorrel_net::Role;
+use sorrel_relay::map::Incarnation;
 use sorrel_relay::message::PeerMessage;
 use sorrel_wire::frame::{NodeId, decode_frames};
 use tokio::time::{sleep, timeout};
@@ -11,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::deployment::TIMEOUT;
 use crate::{CONFIRMED, READ_KEY, build_cells};
 
-/// Plays node 1, which returns each heartbeat of node 0 with a clock that is an hour ahead, until the link closes.
+/// Plays node 1 on another machine, whose clock is an hour ahead, until the link closes.
 async fn answer_with_later_clock(cluster: &Cluster) {
     let role = Role::Node(NodeId(1));
     let (mut reader, sender) = cluster.deployment.connect_as(role, 0).await;
@@ -19,7 +20,33 @@ async fn answer_with_later_clock(cluster: &Cluster) {
         for message in decode_frames(&bytes).map(Result::unwrap) {
             if let PeerMessage::Heartbeat(mut heartbeat) = message {
                 heartbeat.wall_time_ms += 3_600_000;
+                heartbeat.machine_id = 0;
                 let _ = sender.send_frame(&PeerMessage::Heartbeat(heartbeat)).await;
+            }
+        }
+    }
+}
+
+/// Shows node 0 the clock of a peer on another machine. Its real peers share its own.
+async fn introduce_remote_peer(cluster: &Cluster) {
+    let role = Role::Node(NodeId(1));
+    let (mut reader, sender) = cluster.deployment.connect_as(role, 0).await;
+    loop {
+        let bytes = reader.read_message().await.unwrap();
+        for message in decode_frames(&bytes).map(Result::unwrap) {
+            match message {
+                PeerMessage::Heartbeat(mut heartbeat) => {
+                    // The node then records nothing else of it.
+                    heartbeat.history.incarnation = Incarnation::LOST;
+                    (heartbeat.observed_history, heartbeat.witnessed_generation) = (None, None);
+                    heartbeat.machine_id = 0;
+                    let probe = PeerMessage::ClockProbe(Duration::ZERO);
+                    for message in [PeerMessage::Heartbeat(heartbeat), probe] {
+                        sender.send_frame(&message).await.unwrap();
+                    }
+                }
+                PeerMessage::ClockEcho(_) => return,
+                _ => {}
             }
         }
     }
@@ -33,6 +60,7 @@ async fn node_that_has_lost_time_starts_again_without_its_runtime_file() {
     assert_eq!(response, CONFIRMED);
     cluster.stop_node(1);
     cluster.stop_node(2);
+    introduce_remote_peer(&cluster).await;
 
     let wait_for_restart = async {
         loop {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sorrel_store::{DigestKey, LogPosition, MergeStatus, ShardId};
-use sorrel_wire::frame::{Failure, NodeId, Tag};
+use sorrel_wire::frame::{ClockProbe, Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
 use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
 
@@ -226,7 +226,7 @@ pub enum GatewayEvent {
     /// The node is behind with its peer links, so others answer sooner.
     Lagging,
     /// Like [`PeerMessage::ClockProbe`].
-    ClockProbe(Duration),
+    ClockProbe(Box<ClockProbe>),
 }
 
 /// Aggregates that describe a node.

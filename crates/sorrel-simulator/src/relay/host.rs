@@ -37,6 +37,8 @@ pub(super) struct Host {
     /// Without power a host drops packets. With power and no process it resets connections.
     pub has_power: bool,
     pub cpu: CpuBudget,
+    /// Hosts with the same one are on one machine. With 0 it has its own.
+    pub machine_id: u32,
     /// By how much its wall clock is ahead.
     pub clock_skew: Duration,
     /// By how much its monotonic clock is behind.
@@ -99,6 +101,7 @@ impl Host {
             is_paused: false,
             has_power: true,
             cpu: CpuBudget::default(),
+            machine_id: 0,
             clock_skew: Duration::ZERO,
             lost_duration: Duration::ZERO,
             extra_disk_latency: Duration::ZERO,

@@ -91,6 +91,7 @@ impl Process {
             world.options.mailbox_count.max(256),
         );
         let mut node = Node::new(options, map, store, world.rng.random(), Duration::ZERO)?;
+        node.set_machine_id(host.machine_id);
         let saved_offset_ms = host
             .runtime_record
             .and_then(|record| record.clock_offset_ms);

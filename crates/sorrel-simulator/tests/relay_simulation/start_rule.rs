@@ -387,6 +387,39 @@ fn runtime_file_from_a_snapshot_with_memory_proves_no_start() {
     });
 }
 
+/// `B` and `D` return to their snapshots together, so their link and their clocks agree.
+fn roll_back_with_memory_beside_a_neighbor(machine_id: u32) -> TestResult {
+    let mut scenario = Scenario::start(4, None)?;
+    let cluster = &mut scenario.cluster;
+    for node_id in [B, D] {
+        cluster.set_machine_id(node_id, machine_id);
+        cluster.run_for(3 * SECOND)?;
+    }
+    cluster.kill_node(C);
+    cluster.run_for(6 * SECOND)?;
+    let snapshots = [B, D].map(|node_id| (node_id, cluster.take_memory_snapshot(node_id).unwrap()));
+    cluster.run_for(3 * SECOND)?;
+    cluster.store_cells(A, scenario.mailbox, 1)?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.kill_node(A);
+    cluster.start_node(C);
+    for (node_id, snapshot) in snapshots {
+        cluster.restore_memory_snapshot(node_id, snapshot);
+    }
+    scenario.read_everywhere()
+}
+
+#[test]
+fn node_on_the_same_machine_refutes_no_lost_time() -> TestResult {
+    roll_back_with_memory_beside_a_neighbor(1)
+}
+
+#[test]
+#[should_panic(expected = "known issue 33.3")]
+fn return_of_two_machines_to_snapshots_with_memory_hides_no_write() {
+    roll_back_with_memory_beside_a_neighbor(0).expect("known issue 33.3");
+}
+
 #[test]
 #[should_panic(expected = "known issue 33.3")]
 fn return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write() {

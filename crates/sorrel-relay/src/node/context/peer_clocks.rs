@@ -4,11 +4,13 @@
 //! link counts only if its peer's wall clock has not gained on that clock, or after a round trip on a link that
 //! counts, which may be a gateway's. If neither happens, the process ends, and the next start is
 //! [unproven](super::generations).
+//!
+//! A process on the same machine returns with this one, so it neither shows nor refutes anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sorrel_wire::frame::NodeId;
+use sorrel_wire::frame::{ClockProbe, NodeId};
 
 use super::Context;
 use crate::NodeMap;
@@ -16,7 +18,7 @@ use crate::message::PeerMessage;
 use crate::node::interface::{GatewayEvent, GatewayId, StartClause};
 
 /// A peer's clock may gain this much between two links. A reboot can change it by a second.
-const MAX_GAIN_MS: i64 = 2_000;
+const MAX_GAIN_MS: i64 = ClockProbe::MAX_GAIN.as_millis() as i64;
 
 /// Each heartbeat lowers the peer's offset by this, so that it follows a slower clock but no delay.
 const OFFSET_DECAY_MS: i64 = 1;
@@ -27,6 +29,9 @@ const REFUTATION_TICK_COUNT: u32 = 30;
 /// An offset is a wall clock minus this machine's monotonic clock.
 #[derive(Default)]
 pub struct PeerClocks {
+    pub machine_id: u32,
+    /// The peers whose last heartbeat had that ID.
+    local_ids: BTreeSet<NodeId>,
     /// The machine's monotonic clock when `now` was 0.
     origin: Duration,
     own_offset_ms: i64,
@@ -37,8 +42,13 @@ pub struct PeerClocks {
     /// That of the previous process.
     saved_offset_ms: Option<i64>,
     unverified_links: BTreeMap<NodeId, UnverifiedLink>,
-    /// When each gateway's link opened, until it counts. Its requests need not wait for that.
-    gateway_links: BTreeMap<GatewayId, Option<Duration>>,
+    gateway_links: BTreeMap<GatewayId, GatewayLink>,
+}
+
+struct GatewayLink {
+    opened_at: Duration,
+    /// Its echoes count. Its requests need not wait for that.
+    is_verified: bool,
 }
 
 #[derive(Default)]
@@ -78,6 +88,12 @@ impl PeerClocks {
             return !self.unverified_links.contains_key(&node_id)
                 || matches!(message, PeerMessage::History(_));
         };
+        if self.machine_id != 0 && heartbeat.machine_id == self.machine_id {
+            self.local_ids.insert(node_id);
+            self.unverified_links.remove(&node_id);
+            return true;
+        }
+        self.local_ids.remove(&node_id);
         let wall_time_ms = heartbeat.wall_time_ms.cast_signed();
         let offset_ms = wall_time_ms.saturating_sub(self.read_monotonic_ms(now));
         let expected_ms = self
@@ -98,8 +114,8 @@ impl PeerClocks {
 
     /// Verifies the links that were open when the probe of this echo was sent.
     pub fn record_echo(&mut self, sent_at: Duration) {
-        for opened_at in self.gateway_links.values_mut() {
-            opened_at.take_if(|opened_at| *opened_at <= sent_at);
+        for link in self.gateway_links.values_mut() {
+            link.is_verified |= link.opened_at <= sent_at;
         }
         let links = (self.unverified_links).extract_if(.., |_, link| link.opened_at <= sent_at);
         for (node_id, link) in Vec::from_iter(links) {
@@ -110,7 +126,11 @@ impl PeerClocks {
     }
 
     pub fn record_gateway_echo(&mut self, gateway_id: GatewayId, sent_at: Duration) {
-        if self.gateway_links.get(&gateway_id) == Some(&None) {
+        if self
+            .gateway_links
+            .get(&gateway_id)
+            .is_some_and(|link| link.is_verified)
+        {
             self.record_echo(sent_at);
         }
     }
@@ -146,8 +166,11 @@ impl Context {
     }
 
     pub fn record_gateway_link(&mut self, gateway_id: GatewayId) {
-        let opened_at = self.needs_clock_checks().then_some(self.now);
-        self.peer_clocks.gateway_links.insert(gateway_id, opened_at);
+        let link = GatewayLink {
+            opened_at: self.now,
+            is_verified: !self.needs_clock_checks(),
+        };
+        self.peer_clocks.gateway_links.insert(gateway_id, link);
     }
 
     /// A machine that has heard no peer since its boot has nothing to compare, and no vote.
@@ -166,17 +189,26 @@ impl Context {
             link.tick_count > 0 || self.peers.get_peer(*node_id).is_connected()
         });
         let gateway_links = &self.peer_clocks.gateway_links;
-        if links.is_empty() && gateway_links.values().all(Option::is_none) {
+        if links.is_empty() && gateway_links.values().all(|link| link.is_verified) {
             return;
         }
         let has_gain = links.values().any(|link| link.tick_count > 0);
-        let verified =
-            (gateway_links.iter()).filter(|(_, opened_at)| has_gain && opened_at.is_none());
-        for gateway_id in Vec::from_iter(verified.map(|(gateway_id, _)| *gateway_id)) {
-            self.send_event(gateway_id, GatewayEvent::ClockProbe(self.now));
+        let verified = (gateway_links.iter()).filter(|(_, link)| has_gain && link.is_verified);
+        for (gateway_id, opened_at) in
+            Vec::from_iter(verified.map(|(id, link)| (*id, link.opened_at)))
+        {
+            let probe = ClockProbe {
+                sent_at: self.now,
+                link_age: self.now - opened_at,
+                machine_id: self.peer_clocks.machine_id,
+            };
+            self.send_event(gateway_id, GatewayEvent::ClockProbe(Box::new(probe)));
         }
+        // Only a neighbor's link has heartbeats, which keep it from outlasting a restore.
         let mut node_ids = self.peers.list_neighbors();
-        node_ids.retain(|id| self.peers.get_peer(*id).is_heard());
+        node_ids.retain(|id| {
+            self.peers.get_peer(*id).is_heard() && !self.peer_clocks.local_ids.contains(id)
+        });
         for node_id in node_ids {
             self.send_message(node_id, PeerMessage::ClockProbe(self.now));
         }

@@ -196,7 +196,8 @@ impl GatewayProcess {
         match (self.links).handle_packet(world, Address::Node(node_id), packet) {
             Some(LinkEvent::Opened(_)) => {
                 (self.open_links).insert(node_id, OpenLink { heard_at });
-                self.router.handle_link_opened(node_id);
+                self.router
+                    .handle_link_opened(node_id, self.origin + heard_at);
             }
             Some(LinkEvent::Closed) => self.handle_link_closed(world, node_id, outputs),
             Some(LinkEvent::Received(message)) => {
