@@ -381,6 +381,23 @@ fn moves_nothing_to_a_full_node() {
 }
 
 #[test]
+fn moves_empty_shards_off_a_full_disk_on_which_the_store_has_no_bytes() {
+    let mut model = Model::new(6, 3, 3);
+    let mut survey = model.build_survey();
+    for (node_id, status) in &mut survey.statuses {
+        match node_id.0 {
+            2 => (status.space_level, status.used_percent) = (SpaceLevel::Full, 100),
+            _ => status.available_bytes = 1 << 30,
+        }
+    }
+    let changes = model.apply_schedule(&survey);
+    assert!(!changes.is_empty());
+    for change in changes {
+        assert!(matches!(change, MapChange::StartMove { from, .. } if from == NodeId(2)));
+    }
+}
+
+#[test]
 fn moves_shards_off_a_small_disk_before_its_watermark_and_not_back() {
     for zone_count in [1, 3] {
         let mut model = Model::new(9, zone_count, 3);

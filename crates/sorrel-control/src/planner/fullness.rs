@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sorrel_relay::NodeStatus;
 use sorrel_relay::map::ClusterMap;
+use sorrel_relay::message::SpaceLevel;
 use sorrel_store::ShardId;
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
@@ -35,7 +36,9 @@ impl NodeSpace {
     /// `shards` has the size of each shard that the node holds once the moves in progress have ended.
     pub fn new(status: &NodeStatus, shards: impl Iterator<Item = (ShardId, u64)>) -> Self {
         let cell_bytes = count_bytes(status.cell_count);
-        let disk_bytes = i128::from(status.disk_bytes);
+        // With `disk_bytes=0` and `available_bytes=0`, a full disk would count as unlimited.
+        let min_disk_bytes = u64::from(status.space_level == SpaceLevel::Full);
+        let disk_bytes = i128::from(status.disk_bytes.max(min_disk_bytes));
         let mut limits = vec![(disk_bytes, disk_bytes + i128::from(status.available_bytes))];
         let details = &status.details;
         let (mut final_bytes, mut missing_bytes) = (0, 0);
