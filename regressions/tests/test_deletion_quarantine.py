@@ -125,3 +125,25 @@ def test_deletion_from_before_the_upgrade_outlasts_its_author(
     backup.remove_device(phone_id, "--force")
 
     assert decode_blobs(laptop.receive_synced_inbox()) == []
+
+
+def test_sent_deletions_of_release_0_4_0_are_marked_beside_an_unsent_one(root, fourth_release):
+    """Bug 76.5. The last deletion is signed, and finds the mailbox of the dormant laptop full."""
+    cluster = Cluster(root, options=["--mailbox-quota", "32KiB"], program=fourth_release)
+    phone, laptop = create_group(cluster.start_all(), "phone laptop")
+    phone_id, blob_ids = phone.get_id(), []
+    for _ in range(4):
+        blob_ids += [send_blob(phone, note) for note in create_notes(10, f"after {len(blob_ids)}")]
+        sync_devices([laptop, phone])
+    first_blob = decode_blobs(laptop.receive_synced_inbox())[0]
+    backup = phone.copy_directory("backup")
+    phone.run_command("delete", blob_ids[0])
+    results = (phone.run_command("delete", "--timeout=5s", id, check=False) for id in blob_ids[1:])
+    require(any(result.returncode for result in results), "no deletion is refused")
+    cluster.upgrade_program()
+    phone.run_recv(10)
+    require_condition(lambda: backup.run_recv(1) and backup.get_id() != phone_id, "no new ID")
+
+    backup.remove_device(phone_id, "--force")
+
+    assert first_blob not in decode_blobs(laptop.receive_synced_inbox())

@@ -1,29 +1,29 @@
 """All nodes return to a snapshot of their volumes, which keeps each file's identity."""
 
+import contextlib
 import os
 import shutil
 import signal
 
 import pytest
 from harness.cluster import Cluster
+from harness.deletions import send_blob
 from harness.devices import (
     Session,
     assert_complete_or_told,
     create_group,
     create_notes,
     decode_blobs,
+    sync_devices,
 )
-from harness.processes import wait_until
+from harness.processes import require_condition, wait_until
 
 NOTES = create_notes(5)
 
 
-def lose_sent_blobs(root, has_trigger):
-    """Returns a sender of `NOTES` and its recipient. The control takes the snapshot after the send."""
-    cluster = Cluster(root, options=["--shards", 4])
-    phone, laptop = create_group(cluster.start_all(), "phone laptop")
-    if not has_trigger:
-        phone.send_blobs(NOTES)
+@contextlib.contextmanager
+def revert_nodes(root, cluster):
+    """Undoes all that the nodes store in the block."""
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     # Hard links keep the inodes of the files that a node deletes or replaces.
     for name in cluster.nodes:
@@ -31,9 +31,7 @@ def lose_sent_blobs(root, has_trigger):
         shutil.copytree(cluster.directory / name, root / "contents" / name)
     cluster.start_processes(*cluster.nodes)
     cluster.wait_until_healthy()
-    if has_trigger:
-        phone.send_blobs(NOTES)
-
+    yield
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     for path in os.scandir("/dev/shm"):
         os.unlink(path)
@@ -47,6 +45,17 @@ def lose_sent_blobs(root, has_trigger):
         shutil.copytree(root / "contents" / name, directory, dirs_exist_ok=True)
     cluster.start_processes(*cluster.nodes)
     cluster.wait_until_healthy()
+
+
+def lose_sent_blobs(root, has_trigger):
+    """Returns a sender of `NOTES` and its recipient. The control takes the snapshot after the send."""
+    cluster = Cluster(root, options=["--shards", 4])
+    phone, laptop = create_group(cluster.start_all(), "phone laptop")
+    if not has_trigger:
+        phone.send_blobs(NOTES)
+    with revert_nodes(root, cluster):
+        if has_trigger:
+            phone.send_blobs(NOTES)
     return phone, laptop
 
 
@@ -65,3 +74,25 @@ def test_recipient_that_connects_before_the_sender_is_not_falsely_synced(root, h
     _, laptop = lose_sent_blobs(root, has_trigger)
 
     assert_complete_or_told(laptop, NOTES)
+
+
+def test_sender_repeats_the_marker_of_its_deletion(root, has_trigger):
+    """Bug 76.6. The laptop is dormant while the backup removes the phone."""
+    cluster = Cluster(root, options=["--shards", 4]).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone_id, secret_id = phone.get_id(), send_blob(phone, b"secret")
+    sync_devices([laptop, phone], 2)
+    backup = phone.copy_directory("backup")
+    if not has_trigger:
+        phone.run_command("delete", secret_id)
+    with revert_nodes(root, cluster):
+        if has_trigger:
+            phone.run_command("delete", secret_id)
+    sync_devices([phone], 2)
+    require_condition(lambda: backup.run_recv(1) and backup.get_id() != phone_id, "no new ID")
+
+    backup.remove_device(phone_id, "--force")
+
+    sync_devices([laptop, backup], 3)
+    is_synced, inbox = laptop.receive_inbox(10)
+    assert not (is_synced and b"secret" in decode_blobs(inbox)), inbox

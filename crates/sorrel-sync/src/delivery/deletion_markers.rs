@@ -27,7 +27,7 @@ use crate::transport::request::Requests;
 use crate::transport::session::Address;
 
 /// Most markers of one write. Until it replaces them, the set also has those of the previous one.
-const MAX_MARKER_COUNT: usize = MAX_READER_TOKENS / 2;
+pub(super) const MAX_MARKER_COUNT: usize = MAX_READER_TOKENS / 2;
 
 pub(crate) type DeletionMarkers = BTreeSet<ReaderToken>;
 
@@ -73,7 +73,7 @@ pub(crate) fn derive_deletion_marker(owner_id: DeviceId, id: RecordId) -> Reader
 }
 
 impl MarkerWrite {
-    /// `ids` are the last `sent` deletion of the member `own_id`, and its later ones. Returns the marked ones
+    /// `ids` are distinct deletions of the member `own_id`, the newest last. Returns the marked ones
     /// once, when they are confirmed.
     pub fn drive_requests(
         &mut self,

@@ -9,6 +9,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 
+use super::deletion_markers::MAX_MARKER_COUNT;
 use crate::base::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::base::encoding::{Tagged, positional};
 use crate::base::identity::DeviceId;
@@ -41,10 +42,14 @@ pub(crate) struct StoredDeletionQueue {
     #[cbor(n(5), with = "positional")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_sent_id: Option<RecordId>,
-    /// The own ID whose markers were last written, and their deletions. `None` until the upgrade has looked for one.
+    /// The own ID whose markers were last written, and their deletions.
     #[cbor(n(6), with = "positional")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     marked_ids: Option<(DeviceId, Vec<RecordId>)>,
+    /// The last `sent` deletions of release 0.4.0, which name no previous one. `None` until they are looked up.
+    #[cbor(n(7), with = "positional")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unchained_ids: Option<Vec<RecordId>>,
 }
 
 /// A value of [`Table::DeletionQueue`].
@@ -193,22 +198,29 @@ impl DeletionQueue {
         })
     }
 
-    /// Returns whether release 0.4.0 may have left a `sent` deletion, of which this queue does not know.
-    pub fn may_lack_sent_id(&self) -> bool {
-        self.stored.marked_ids.is_none() && self.list_marked_ids().is_empty()
+    pub fn get_unchained_ids(&self) -> Option<&[RecordId]> {
+        self.stored.unchained_ids.as_deref()
     }
 
-    pub fn adopt_sent_id(&mut self, own_id: DeviceId, id: Option<RecordId>) {
-        self.stored.last_sent_id = id;
-        self.record_markers(own_id, Vec::new());
+    /// Takes all own deletions in the order of their signatures, once.
+    pub fn adopt_deletions(&mut self, mut ids: Vec<RecordId>) {
+        let stored = &mut *self.stored;
+        ids.retain(|id| !stored.unsent_ids.contains(id));
+        stored.last_sent_id = stored.last_sent_id.or(ids.last().copied());
+        stored.unchained_ids = Some(ids.split_off(ids.len().saturating_sub(MAX_MARKER_COUNT)));
+    }
+
+    /// Notes that the relay may have lost the markers.
+    pub fn clear_markers(&mut self) {
+        self.stored.marked_ids = None;
     }
 
     pub fn record_markers(&mut self, own_id: DeviceId, ids: Vec<RecordId>) {
         self.stored.marked_ids = Some((own_id, ids));
     }
 
-    /// Returns whether the last `sent` deletion has no marker of `own_id`. It then precedes the upgrade, this ID or the
-    /// second member, or is from the middle of a long series.
+    /// Returns whether the last `sent` deletion has no marker of `own_id`. It then precedes the upgrade, a relay's loss,
+    /// this ID or the second member, or is from the middle of a long series.
     pub fn lacks_marker(&self, own_id: DeviceId) -> bool {
         let marked_ids = self.stored.marked_ids.as_ref();
         self.stored.last_sent_id.is_some_and(|id| {

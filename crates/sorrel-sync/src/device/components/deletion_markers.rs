@@ -4,9 +4,11 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Components;
-use crate::base::identity::{DeviceId, Identity};
+use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
 use crate::delivery::deletion_markers::EvidenceRead;
+use crate::history::BranchId;
 use crate::roster::group::Group;
 use crate::transport::context::Context;
 
@@ -14,7 +16,22 @@ impl Components {
     /// Marks the own deletions that wait for their check.
     pub(super) fn write_deletion_markers(&mut self, context: &mut Context) {
         if let Some(write) = self.outbox.get_marker_write() {
-            let ids = self.deletions.list_marked_ids();
+            let mut ids = self.deletions.list_marked_ids();
+            let is_undelivered = |id: &&RecordId| {
+                self.peers.iterate_peer_ids().any(|peer_id| {
+                    let watermarks = self
+                        .history
+                        .get_watermarks(BranchId::first(id.author), peer_id);
+                    watermarks.acknowledged < id.position.seq
+                })
+            };
+            let unchained_ids = self.deletions.get_unchained_ids().into_iter().flatten();
+            for &id in unchained_ids.filter(is_undelivered) {
+                if !ids.contains(&id) {
+                    // The last `sent` one stays first, so that a long series does not omit it.
+                    ids.insert(ids.len().min(1), id);
+                }
+            }
             let own_id = self.identities.get_current_id();
             if let Some(ids) = write.drive_requests((own_id, &ids), &self.roster, context) {
                 self.deletions.record_markers(own_id, ids);
@@ -28,20 +45,14 @@ impl Components {
         group: &Group,
         context: &mut Context,
     ) -> StorageResult {
-        if self.history.has_any_deletion() && self.deletions.may_lack_sent_id() {
+        if self.history.has_any_deletion() && self.deletions.get_unchained_ids().is_none() {
             let ids = self.history.list_deletion_ids(&mut context.database)?;
-            let find_last_id = |identity: &Identity| {
-                ids.iter()
-                    .copied()
-                    .rfind(|id| id.author == identity.device_id)
-            };
-            let last_id = self
+            let own_ids = self
                 .identities
                 .get_all()
                 .iter()
-                .rev()
-                .find_map(find_last_id);
-            self.deletions.adopt_sent_id(group.own_id, last_id);
+                .flat_map(|identity| ids.iter().filter(|id| id.author == identity.device_id));
+            self.deletions.adopt_deletions(own_ids.copied().collect());
         }
         if !group.peers.is_empty() && self.deletions.lacks_marker(group.own_id) {
             (self.outbox).start_deletion_check(&self.history, &mut self.reader);
