@@ -6,7 +6,7 @@
 
 **Cause.** Only a database of 16 MiB or more had a reserve.
 
-**Fix.** From 2 MiB on, it has one of 2 MiB.
+**Fix.** From 2 MiB on, it has one of 2 MiB, if its disk has had 64 MiB free.
 
 **Cost.** That space. A smaller database, which could free too little, still needs some free blocks to open.
 

@@ -124,3 +124,12 @@ def test_prune_frees_a_blob_that_is_larger_than_the_free_space(root):
 
     assert result.returncode == 0, result.stderr
     assert shutil.disk_usage(root / "volume").free > 17 * MIB
+
+
+def test_reserve_of_a_small_database_takes_no_space_from_a_portion(root):
+    """Bug 78.1. The database passes 2 MiB during the first portion."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(30_000) for _ in range(180)])
+    limit_free_space(root, laptop, 12 * MIB)
+
+    assert receive_in_rounds(lambda: receive_and_prune(laptop), 180) == 180

@@ -113,13 +113,13 @@ impl SqliteStorage {
         self.require_space(size.initial_database_bytes, database_bytes)
     }
 
-    /// Precedes a commit. A large transaction can fill the disk with rewritten pages, which the margin does not
+    /// Precedes a commit. A large transaction or a deletion can fill the disk with rewritten pages, which the margin does not
     /// count. The log would then stay forever, because its checkpoint could not extend the file.
     pub(super) fn require_checkpoint_space(&self) -> Result<(), StorageError> {
         if self
             .transaction_size
             .get()
-            .is_some_and(|size| size.is_large)
+            .is_some_and(|size| size.is_large || self.deletion.get().is_some())
             && self.count_pending_growth()? > 0
         {
             self.connection.cache_flush().map_err(convert_error)?;

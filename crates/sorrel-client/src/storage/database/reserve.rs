@@ -27,6 +27,9 @@ const MIN_DATABASE_BYTES: u64 = 16 << 20;
 /// since pruning it would free too little.
 const SMALL_RESERVE_BYTES: u64 = 2 << 20;
 
+/// With less free space, a backlog may arrive in portions, which need all of it. A small reserve is not created then.
+const SMALL_RESERVE_MIN_FREE_BYTES: u64 = 64 << 20;
+
 /// The write-ahead log of a step of `prune` with the largest blob.
 const RESERVE_BYTES: u64 = 20 << 20;
 
@@ -67,7 +70,15 @@ impl SqliteStorage {
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
         if !self.is_reserve_released.get() || read_free_bytes(self.get_directory()).is_ok() {
-            let _ = resize_reserve(self.get_directory(), compute_refill);
+            let _ = resize_reserve(
+                self.get_directory(),
+                |target_bytes, missing_bytes, free_bytes| match target_bytes < RESERVE_BYTES
+                    && free_bytes < SMALL_RESERVE_MIN_FREE_BYTES
+                {
+                    true => 0,
+                    false => compute_refill(missing_bytes, free_bytes),
+                },
+            );
         }
     }
 
@@ -83,7 +94,7 @@ impl SqliteStorage {
     /// Takes back the space of a released reserve, so that the next `prune` has it too.
     pub(crate) fn restore_reserve(&self) {
         self.is_reserve_released.set(false);
-        let _ = resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
+        let _ = resize_reserve(self.get_directory(), |_, missing_bytes, free_bytes| {
             missing_bytes.min(free_bytes.saturating_sub(OPENING_BYTES))
         });
     }
@@ -133,14 +144,22 @@ pub(super) fn retry_with_opening_bytes<T, E>(
 
 /// Shortens the reserve, and returns whether it had any bytes.
 fn release_opening_bytes(directory: &Path) -> io::Result<bool> {
-    let file = (File::options().write(true)).open(directory.join(RESERVE_FILE_NAME))?;
+    let path = directory.join(RESERVE_FILE_NAME);
+    // A browser returns the quota of a file only with its removal.
+    if read_free_bytes(directory).is_err() {
+        return fs::remove_file(path).map(|()| true);
+    }
+    let file = (File::options().write(true)).open(path)?;
     let reserve_bytes = file.metadata()?.len();
     file.set_len(reserve_bytes.saturating_sub(OPENING_BYTES))?;
     Ok(reserve_bytes > 0)
 }
 
-/// `compute_added_bytes` gets the bytes that the reserve lacks, and the free bytes of its file system.
-fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) -> io::Result<()> {
+/// `compute_added_bytes` gets the size that the reserve should have, the bytes that it lacks, and the free bytes of its file system.
+fn resize_reserve(
+    directory: &Path,
+    compute_added_bytes: fn(u64, u64, u64) -> u64,
+) -> io::Result<()> {
     let path = directory.join(RESERVE_FILE_NAME);
     let database_bytes = fs::metadata(directory.join(DATABASE_FILE_NAME))?.len();
     let target_bytes = match database_bytes {
@@ -156,7 +175,11 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         Err(error) if error.kind() == io::ErrorKind::Unsupported => u64::MAX,
         result => result?,
     };
-    let added_bytes = compute_added_bytes(target_bytes.saturating_sub(reserve_bytes), free_bytes);
+    let added_bytes = compute_added_bytes(
+        target_bytes,
+        target_bytes.saturating_sub(reserve_bytes),
+        free_bytes,
+    );
     if added_bytes == 0 {
         return Ok(());
     }
