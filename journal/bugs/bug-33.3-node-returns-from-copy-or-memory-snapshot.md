@@ -1,6 +1,6 @@
 # 33.3 A node returns from a copy or a snapshot with memory, and votes without a write
 
-Open in part: see the remainder.
+The copy is fixed. The snapshot is open.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -10,23 +10,26 @@ Open in part: see the remainder.
 
 **Fix for the copy.** The runtime file's checksum covers its own device, inode and birth time. The data directory's identity would be the wrong one: a moved directory beside the original runtime file is still proven correctly.
 
-**Fix for the snapshot** (`context/peer_clocks.rs`). No link survives the restore, and the machine's monotonic clock continues from the snapshot. Heartbeats carry the wall clock. A new link whose peer has gained over 2 s
-counts only after a round trip on a link that counts, also a gateway's. Without one, the node clears its runtime files and starts again inside its process, so the start rule and the control group's own guard apply.
+**Attempt for the snapshot** (b3ebbb05, 21c1890d and 5e2dd884, reverted). No link with traffic survives the restore, and the machine's monotonic clock continues from the snapshot. Heartbeats carried the wall clock.
+A new link whose peer had gained over 2 s counted only after a round trip on an older link. Without one, the node cleared its runtime files and started again, unproven.
 
-| Option | Verdict |
+Under QEMU that noticed a snapshot of 3 s, and one of a machine with two nodes. It passed 200 seeds of a random fault with such snapshots. But each version was refuted:
+
+| Version | Refutation |
 |---|---|
-| A round trip with a process that has heard the node without a gap, and no clock | A node that was paused or cut off has none. Of three nodes with one down, a pause of 6 s would stop all writes until that one returns. |
-| Only the clocks | A peer that reboots with a wrong clock would restart all its neighbors at once. |
-| Any heartbeat on an older link refutes the gain, and only a running process checks | Built first. The new fault `memory-rollback` refuted it in 6 of 150 seeds. A process that ends just after the restore leaves a valid runtime file, so the offset is now in a runtime file too. And a partition can deliver an old link's heartbeat late, so it takes a round trip. |
-| Only peers refute a gain | Landed first. A tester then stopped a relay of three nodes, one of them down, with a clock that was 3 s ahead after a reboot (77.1). A constant skew did that too, because a restart forgot the offsets of the peers that were down. |
-| A margin below 2 s | A reboot sets the clock from one with a resolution of a second. Beside a dead node, that reboot would wait. |
+| Any heartbeat on an older link refutes a gain, and only a running process checks | 6 of 150 seeds: a partition delivers such a heartbeat late, and a process that ends just after the restore leaves a valid runtime file. |
+| A round trip to a peer refutes it, and the offset is in a runtime file | A clock that is 3 s ahead [stopped a relay](bug-77.1-peer-clock-restarts-a-node.md) of three nodes with one down. Two nodes on one machine refuted each other's gain (77.3). |
+| A gateway's link refutes it too | A gateway on the node's machine hid the snapshot (77.6), and so can an idle link. |
+| Only another machine refutes it, and a gateway compares the link's age | A node that restarts or is cut off has no older link. If its only peer's clock steps ahead meanwhile, it waits for the dead node until the operator acts. It also missed a restore within 2 s, as in the finder's script, and one of two machines. |
+
+The last false alarm is inherent: to that node, a peer's clock that has stepped and its own that has stood still are the same. An outage after a wrong clock is worse than this bug, so the check is gone.
+
+| Not built | Obstacle |
+|---|---|
+| Only the round trip, without clocks | A node that was paused or cut off has no older link. Of three nodes with one down, a pause of 6 s would stop all writes. |
+| Only the monotonic clocks of processes that have kept running, such as a gateway's | It has no false alarm from a wall clock, and is the next to try. It misses a restore during which all of them have restarted. |
 | The hypervisor's generation ID | Linux does not let a process read it. |
 
-**Cost.** 11 bytes per heartbeat. A machine that was suspended until its links closed starts as after a power loss. So does a node that has kept no link to any peer or gateway, if every peer that it then reaches has a clock that has jumped ahead.
+A backup that overwrites the runtime file in place also keeps its identity.
 
-**Remainder.** The clocks show nothing if the restore follows the snapshot within 2 s, if the hypervisor advances the monotonic clock, or if the first peer has set its clock back. A peer or gateway on another machine that is restored with this one refutes the gain ([77.3](bug-77.3-neighbor-on-the-same-machine.md)).
-The finder's QEMU script restores after 0.5 s, and still fails. With 3 s between the two it fails before the fix and passes with it (one run each). The control group's links are not checked during those 3 s.
-A backup that overwrites the runtime file in place keeps its identity.
-
-**Test.** `test_return_to_the_original_directory_hides_no_sent_blob`; `lost_time` in `sorrel-node`; in the relay simulator `node_that_returns_to_a_snapshot_with_memory_pulls_from_its_partners`, `runtime_file_from_a_snapshot_with_memory_proves_no_start`,
-and four tests that no pause, partition or wrong clock causes a restart. `return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write` and `return_of_two_machines_to_snapshots_with_memory_hides_no_write` are the expected failures.
+**Test.** `test_return_to_the_original_directory_hides_no_sent_blob`. In the relay simulator, `return_to_a_snapshot_with_memory_hides_no_write` is the expected failure, and `paused_or_isolated_node_votes_again_beside_a_dead_one` guards against the wait.

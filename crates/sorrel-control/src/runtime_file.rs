@@ -41,16 +41,6 @@ pub struct RuntimeFile<const VALUE_COUNT: usize = 3> {
 impl RuntimeFile {
     /// Applies if neither `runtime_directory` nor `$RUNTIME_DIRECTORY` is set.
     pub const DEFAULT_DIRECTORY: &str = "/dev/shm";
-
-    /// Makes the files of the node and of its control plane prove nothing. Neither may be in use.
-    pub fn clear_files(config: &NodeConfig, secrets: &NodeSecrets) -> io::Result<()> {
-        for extension in ["node", "control", "clock"] {
-            if let Some(file) = Self::open(config, secrets, extension)?.file {
-                file.write_all_at(&[0; MAX_FILE_BYTES], 0)?;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl<const VALUE_COUNT: usize> RuntimeFile<VALUE_COUNT> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
 #[cfg(feature = "server")]
-pub use self::server::{get_machine_id, listen_for_shutdown, raise_open_file_limit};
+pub use self::server::{listen_for_shutdown, raise_open_file_limit};
 
 /// Most worker threads of one process. Each has its own runtime and links.
 pub const MAX_THREAD_COUNT: usize = 1024;

@@ -52,12 +52,6 @@ pub enum NodeError {
     )]
     DataDirectoryReplaced(PathBuf),
 
-    /// The machine may have returned to a snapshot with its memory. The node then starts again by itself.
-    #[error(
-        "the peers' clocks have gained on this process, as after a suspension or a snapshot of its machine"
-    )]
-    LostTime,
-
     /// The credentials directory could not be read.
     #[error(transparent)]
     Credentials(#[from] NodeCredentialsError),

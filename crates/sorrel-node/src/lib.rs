@@ -22,7 +22,6 @@ mod tick_schedule;
 mod timings;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use sorrel_net::event_loop::{EventLoop, QueueSender};
@@ -47,7 +46,7 @@ use self::reporter::Reporter;
 use self::runtime_record::RuntimeRecord;
 use self::startup::open_node;
 use self::timings::SharedTimings;
-use sorrel_control::{ControlPlane, RuntimeFile};
+use sorrel_control::ControlPlane;
 use sorrel_relay::{ChannelCache, NodeConfig, ShardKey};
 
 /// It keeps about 917,000 channels, where the peak needs 750,000 per node. Full, it takes 138 MiB.
@@ -102,25 +101,7 @@ async fn start_node(
     sorrel_control::check_address_is_unused(config, &connector).await?;
     // Binding first keeps a second process with this configuration away from the data directory.
     let listener = Arc::new(bind_link_listener(config.listen_address)?);
-    let is_stopping = AtomicBool::new(false);
-    let mut shutdown = std::pin::pin!(async {
-        shutdown.await;
-        is_stopping.store(true, Ordering::Relaxed);
-    });
-    loop {
-        match serve_store(config, &credentials, &listener, &mut shutdown, on_failure).await {
-            Err(error @ NodeError::LostTime) => {
-                tracing::warn!(%error, "starting again as after a power loss");
-                RuntimeFile::clear_files(config, &credentials.secrets)?;
-                // An earlier return to the same snapshot has drawn from the same state.
-                let _ = rand::rng().reseed();
-            }
-            result => return result,
-        }
-        if is_stopping.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-    }
+    serve_store(config, &credentials, &listener, shutdown, on_failure).await
 }
 
 async fn serve_store(
@@ -228,10 +209,7 @@ async fn serve_store(
     let (mut driver, result) = tokio::select! {
         result = &mut driver_result => {
             let (driver, result) = result.expect("the driver does not panic");
-            match result {
-                Err(NodeError::LostTime) => (driver, result),
-                _ => (driver, result.inspect_err(on_failure)),
-            }
+            (driver, result.inspect_err(on_failure))
         }
         error = failure => {
             on_failure(&error);

@@ -20,9 +20,6 @@ const POSITION_WRITE_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct RuntimeRecord {
     runtime_file: RuntimeFile<4>,
-    /// The offset of the peers' clocks, which exposes a runtime file from a snapshot with memory.
-    clock_file: RuntimeFile<1>,
-    written_offset_ms: Option<i64>,
     /// `None` if the state directory is not writable.
     position_file: Option<Arc<RuntimeFile<4>>>,
     written: Arc<WrittenValues>,
@@ -41,8 +38,6 @@ impl RuntimeRecord {
         let position_file = RuntimeFile::open_durable(config, secrets).map(Arc::new);
         Ok(Self {
             runtime_file: RuntimeFile::open(config, secrets, "node")?,
-            clock_file: RuntimeFile::open(config, secrets, "clock")?,
-            written_offset_ms: None,
             position_file: position_file.inspect_err(log_position_error).ok(),
             written: Arc::default(),
         })
@@ -66,22 +61,7 @@ impl RuntimeRecord {
         numbers.max().unwrap_or(0)
     }
 
-    pub fn read_clock_offset_ms(&self) -> Option<i64> {
-        Some(self.clock_file.read_values()?[0].cast_signed())
-    }
-
-    /// `offset_ms` changes only with a heartbeat, so few calls write it.
-    pub fn write_history(
-        &mut self,
-        history: DiskHistory,
-        loss_number: u32,
-        offset_ms: Option<i64>,
-    ) -> io::Result<()> {
-        if let Some(offset_ms) = offset_ms
-            && self.written_offset_ms.replace(offset_ms) != Some(offset_ms)
-        {
-            self.clock_file.write_values([offset_ms.cast_unsigned()])?;
-        }
+    pub fn write_history(&self, history: DiskHistory, loss_number: u32) -> io::Result<()> {
         let values = [
             history.incarnation.0,
             history.boot_id,

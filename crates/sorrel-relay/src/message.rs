@@ -76,10 +76,6 @@ pub enum PeerMessage {
     /// Answers the `RequestCheck` with this ID. It follows every answer that its sender has given to these
     /// requests.
     LostRequests(RequestId, Vec<RequestId>),
-    /// Asks for a `ClockEcho` of this time, which shows that the link has outlasted it.
-    ClockProbe(Duration),
-    /// Answers a `ClockProbe`.
-    ClockEcho(Duration),
 }
 
 /// See [`PeerMessage::RequestCheck`].
@@ -191,10 +187,6 @@ pub struct Heartbeat {
     pub witnessed_generation: Option<Generation>,
     /// It waits for the receiver's `witnessed_generation`.
     pub is_request: bool,
-    /// Its wall clock, in milliseconds since 1970.
-    pub wall_time_ms: u64,
-    /// Equal for the processes of one running machine, or 0.
-    pub machine_id: u32,
 }
 
 /// A period in which a node only drops partners. Its witnesses store each one before its disk does.
@@ -546,7 +538,7 @@ impl PeerMessage {
     pub fn is_control(&self) -> bool {
         match self {
             Self::Heartbeat(_) | Self::Map(..) | Self::MapRequest | Self::History(_) => true,
-            Self::Probe(_) | Self::Echo(..) | Self::ClockProbe(_) | Self::ClockEcho(_) => true,
+            Self::Probe(_) | Self::Echo(..) => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

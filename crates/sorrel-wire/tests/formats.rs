@@ -1,7 +1,5 @@
 //! Sealed channels and frame decoding through the public API.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -173,22 +171,4 @@ fn rejects_low_order_encapsulated_key() {
         result.err(),
         Some(sorrel_wire::channel::ChannelError::InvalidKey)
     );
-}
-
-#[test]
-fn clock_probe_needs_another_machine_and_the_same_link_age() {
-    let probe = sorrel_wire::frame::ClockProbe {
-        sent_at: Duration::ZERO,
-        link_age: Duration::from_secs(60),
-        machine_id: 1,
-    };
-    for (machine_id, age_s, expected) in
-        [(2, 62, true), (2, 10, true), (2, 63, false), (1, 60, false)]
-    {
-        let is_confirmed = probe.is_confirmed_by(machine_id, Duration::from_secs(age_s));
-        assert_eq!(
-            is_confirmed, expected,
-            "machine_id={machine_id} age_s={age_s}"
-        );
-    }
 }

@@ -32,7 +32,7 @@ enum LinkEnd {
 impl Worker {
     pub(super) fn add_link(&mut self, link: OpenLink, now: Instant) {
         match link.peer {
-            Peer::Node(node_id) => self.router.handle_link_opened(node_id, now),
+            Peer::Node(node_id) => self.router.handle_link_opened(node_id),
             Peer::Notifier => self.router.set_notifier_link(true, now),
         }
         let index = self.links.insert(link);

@@ -41,7 +41,7 @@ impl PartitionHarness {
         config.timeouts = Timeouts::default();
         let mut router = Router::new(&config, Arc::default(), StdRng::seed_from_u64(1), now);
         (0..4).for_each(|index| router.add_node(NodeId(index)));
-        (0..link_count).for_each(|index| router.handle_link_opened(NodeId(index), now));
+        (0..link_count).for_each(|index| router.handle_link_opened(NodeId(index)));
         let token = &config.access_tokens[0];
         let connect = |()| router.add_connection(token.clone(), Default::default(), None, now);
         Self {
@@ -88,7 +88,6 @@ impl PartitionHarness {
         };
         for frame in messages.iter().flat_map(|message| decode_frames(message)) {
             let answer = match frame.unwrap() {
-                GatewayLinkFrame::ClockEcho(_) => None,
                 GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
                 GatewayLinkFrame::Forward(UpstreamFrame {
                     tag,

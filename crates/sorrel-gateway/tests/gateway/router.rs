@@ -30,7 +30,7 @@ impl RouterHarness {
         let (config, now) = (Harness::start(|_| {}).await.config, Instant::now());
         let mut router = Router::new(&config, Arc::default(), StdRng::seed_from_u64(1), now);
         router.add_node(NODE_ID);
-        router.handle_link_opened(NODE_ID, now);
+        router.handle_link_opened(NODE_ID);
         let access_token = config.access_tokens[0].clone();
         Self {
             connection_id: router.add_connection(

@@ -82,7 +82,7 @@ async fn moves_the_subscriptions_of_a_lost_link_in_bounded_steps_but_none_of_the
     (ids[1..].iter()).for_each(|id| harness.send(*id, 1, create_subscribe(0)));
     harness.run_ticks(1);
     harness.router.handle_link_closed(NodeId(0), harness.now);
-    harness.router.handle_link_opened(NodeId(0), harness.now);
+    harness.router.handle_link_opened(NodeId(0));
     harness.run_ticks(1);
     harness.send(ids[0], 1, create_subscribe(0));
     for tick_count in 1..100 {

@@ -53,7 +53,7 @@ impl VirtualRouter {
         let mut round_trips = Vec::new();
         for (node_id, round_trip_ms) in (0..).map(NodeId).zip(round_trips_ms) {
             router.add_node(node_id);
-            router.handle_link_opened(node_id, now);
+            router.handle_link_opened(node_id);
             round_trips.push(Duration::from_millis(*round_trip_ms));
         }
         Self {
@@ -146,7 +146,6 @@ impl VirtualRouter {
                 let read_until = &mut self.read_until[index];
                 *read_until = self.now.max(*read_until);
                 let (delay, answer) = match frame.unwrap() {
-                    GatewayLinkFrame::ClockEcho(_) => continue,
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
                     GatewayLinkFrame::Forward(UpstreamFrame {
                         tag,

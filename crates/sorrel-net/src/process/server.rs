@@ -4,23 +4,11 @@ use std::io;
 use std::sync::LazyLock;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sorrel_wire::keys::derive_bytes;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 /// Passes a signal on to the listeners that were installed after it.
 static SHUTDOWN: LazyLock<CancellationToken> = LazyLock::new(CancellationToken::new);
-
-/// Returns a hash of the kernel's boot ID, which all processes of a running machine share, or 0 without one.
-pub fn get_machine_id() -> u32 {
-    static MACHINE_ID: LazyLock<u32> = LazyLock::new(|| {
-        let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
-        boot_id.map_or(0, |id| {
-            u32::from_le_bytes(derive_bytes("machine ID", &[&id]))
-        })
-    });
-    *MACHINE_ID
-}
 
 /// Raises the soft limit of open files to the hard limit, and returns it.
 pub fn raise_open_file_limit() -> io::Result<u64> {

@@ -97,12 +97,8 @@ impl Deployment {
     }
 
     pub async fn connect_gateway(&self, index: usize) -> (LinkReader, LinkSender) {
-        self.connect_as(Role::Gateway, index).await
-    }
-
-    pub async fn connect_as(&self, role: Role, index: usize) -> (LinkReader, LinkSender) {
         let config = &self.configs[index];
-        let connector = self.build_connector(role);
+        let connector = self.build_connector(Role::Gateway);
         let link = connector.connect(config.listen_address, config.node_id);
         link.await.unwrap().split(16 << 20)
     }

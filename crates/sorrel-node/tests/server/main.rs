@@ -3,7 +3,6 @@
 mod cluster;
 mod deployment;
 mod duplicates;
-mod lost_time;
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sorrel_store::{DigestKey, LogPosition, MergeStatus, ShardId};
-use sorrel_wire::frame::{ClockProbe, Failure, NodeId, Tag};
+use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
 use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
 
@@ -78,8 +78,6 @@ pub enum StartClause {
     StopKeepsStartPulls,
     /// Both ends of a join first store a generation with its epoch.
     JoinNeedsGeneration,
-    /// A new link counts only once a heartbeat has shown that the process has lost no time.
-    NewLinkNeedsClockCheck,
 }
 
 impl NodeOptions {
@@ -99,8 +97,6 @@ pub(super) type SubscriptionId = (GatewayId, Tag);
 pub enum Input {
     /// A request that a [`GatewaySession`](crate::GatewaySession) has opened.
     Gateway(GatewayId, GatewayRequest),
-    /// A link from a gateway is open.
-    GatewayOpened(GatewayId),
     /// The link has ended, and its subscriptions with it.
     GatewayClosed(GatewayId),
     /// A link to the peer is open, whichever side dialed. Earlier messages may be lost.
@@ -171,8 +167,6 @@ pub enum GatewayRequest {
     Ping,
     /// Opens an [ordered subscription](sorrel_wire::ReadAuthorization::OrderedProof).
     SubscribeInOrder(Tag, MailboxSubscription, ReadPosition),
-    /// Answers a `ClockProbe`.
-    ClockEcho(Duration),
 }
 
 impl GatewayRequest {
@@ -225,8 +219,6 @@ pub enum GatewayEvent {
     Pong,
     /// The node is behind with its peer links, so others answer sooner.
     Lagging,
-    /// Like [`PeerMessage::ClockProbe`].
-    ClockProbe(Box<ClockProbe>),
 }
 
 /// Aggregates that describe a node.

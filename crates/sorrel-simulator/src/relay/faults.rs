@@ -163,19 +163,6 @@ impl Cluster {
         self.start_node(node_id);
     }
 
-    /// Restarts the node on the machine with `machine_id`, which other nodes may share.
-    pub fn set_machine_id(&mut self, node_id: NodeId, machine_id: u32) {
-        self.kill_node(node_id);
-        self.run_on_host(node_id, |host, _| host.machine_id = machine_id);
-        self.start_node(node_id);
-    }
-
-    /// Sets the node's wall clock to `skew` ahead of the true time.
-    pub fn set_clock_skew(&mut self, node_id: NodeId, skew: Duration) {
-        self.world.has_clock_jump = true;
-        self.run_on_host(node_id, |host, _| host.clock_skew = skew);
-    }
-
     /// Flips a bit before the zero padding of a random file whose name ends with `suffix`.
     pub fn flip_bit(&mut self, node_id: NodeId, suffix: &str) {
         self.run_on_host(node_id, |host, world| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_relay::map::{ClusterMap, Incarnation};
+use sorrel_relay::message::DiskHistory;
 use sorrel_store::executor::TaskQueue;
 use sorrel_store::{StoreError, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
@@ -12,7 +13,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::cpu::CpuBudget;
 use super::network::Address;
-use super::process::{Arrival, Process, RuntimeRecord, open_store};
+use super::process::{Arrival, Process, open_store};
 use super::violation::Violation;
 use super::world::{Event, World};
 use crate::engine::time::EventKey;
@@ -31,18 +32,12 @@ pub(super) struct Host {
     pub node_id: NodeId,
     pub disk: SimulatedFileSystem,
     /// The contents of the runtime file when the last process ended.
-    pub runtime_record: Option<RuntimeRecord>,
+    pub runtime_record: Option<DiskHistory>,
     pub process: Option<Process>,
     pub is_paused: bool,
     /// Without power a host drops packets. With power and no process it resets connections.
     pub has_power: bool,
     pub cpu: CpuBudget,
-    /// Hosts with the same one are on one machine. With 0 it has its own.
-    pub machine_id: u32,
-    /// By how much its wall clock is ahead.
-    pub clock_skew: Duration,
-    /// By how much its monotonic clock is behind.
-    pub lost_duration: Duration,
     pub extra_disk_latency: Duration,
     pub extra_read_latency: Duration,
     /// The injected fault that makes an I/O error legitimate.
@@ -86,9 +81,8 @@ pub struct DiskSnapshot(pub(super) SimulatedFileSystem);
 pub struct MemorySnapshot {
     process: Process,
     disk: SimulatedFileSystem,
-    runtime_record: Option<RuntimeRecord>,
+    runtime_record: Option<DiskHistory>,
     taken_at: Duration,
-    lost_duration: Duration,
 }
 
 impl Host {
@@ -101,9 +95,6 @@ impl Host {
             is_paused: false,
             has_power: true,
             cpu: CpuBudget::default(),
-            machine_id: 0,
-            clock_skew: Duration::ZERO,
-            lost_duration: Duration::ZERO,
             extra_disk_latency: Duration::ZERO,
             extra_read_latency: Duration::ZERO,
             io_fault: None,
@@ -143,7 +134,6 @@ impl Host {
             disk: std::mem::replace(&mut self.disk, copy),
             runtime_record: self.runtime_record,
             taken_at: world.get_now(),
-            lost_duration: self.lost_duration,
         };
         self.start_process(world);
         Some(snapshot)
@@ -153,14 +143,12 @@ impl Host {
         self.take_process(world);
         (self.disk, self.runtime_record) = (snapshot.disk, snapshot.runtime_record);
         (self.process, self.has_power) = (Some(snapshot.process), true);
-        self.lost_duration = snapshot.lost_duration;
         self.stop_clock(world.get_now() - snapshot.taken_at);
         self.request_wake(world);
     }
 
-    /// Takes the last `duration` out of the machine's monotonic clock.
+    /// Takes the last `duration` out of the process's monotonic clock.
     pub fn stop_clock(&mut self, duration: Duration) {
-        self.lost_duration += duration;
         if let Some(process) = &mut self.process {
             process.started_at += duration;
         }
@@ -245,21 +233,12 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else {
             return;
         };
-        match process.run_step(world, &mut self.cpu, self.clock_skew) {
+        match process.run_step(world, &mut self.cpu) {
             Ok(true) if must_keep_incarnation => {
                 world.report_violation(Violation::NeedlessIncarnation(self.node_id));
             }
             Ok(_) => {}
             Err(error) => return self.handle_error(world, &error),
-        }
-        if process.node.has_lost_time() {
-            world.print_line(format_args!("{:?} has lost time", self.node_id));
-            if self.lost_duration.is_zero() && !world.has_clock_jump {
-                world.report_violation(Violation::NeedlessRestart(self.node_id));
-            }
-            self.kill_process(world);
-            self.runtime_record = None;
-            return self.start_process(world);
         }
         for queue in TaskQueue::ALL {
             let disk_event = &mut self.disk_events[queue as usize];

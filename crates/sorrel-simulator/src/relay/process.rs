@@ -36,17 +36,10 @@ pub(super) struct Process {
     /// The origin of this process's monotonic clock.
     pub started_at: Duration,
     /// What this process has last written to its runtime file.
-    pub runtime_record: Option<RuntimeRecord>,
+    pub runtime_record: Option<DiskHistory>,
     node_id: NodeId,
     channel_cache: Arc<ChannelCache>,
     sessions: BTreeMap<Address, (GatewayId, GatewaySession)>,
-}
-
-/// The contents of the runtime files.
-#[derive(Clone, Copy)]
-pub(super) struct RuntimeRecord {
-    history: DiskHistory,
-    clock_offset_ms: Option<i64>,
 }
 
 pub(super) enum Arrival {
@@ -83,21 +76,15 @@ impl Process {
         let store = open_store(world, host.disk.clone(), executor.clone())?;
         let options = world
             .options
-            .build_node_options(node_id, host.runtime_record.map(|record| record.history));
+            .build_node_options(node_id, host.runtime_record);
         let map = Arc::clone(&world.initial_map);
         let channel_cache = ChannelCache::new(
             [derive_relay_key()],
             derive_shard_key(),
             world.options.mailbox_count.max(256),
         );
-        let mut node = Node::new(options, map, store, world.rng.random(), Duration::ZERO)?;
-        node.set_machine_id(host.machine_id);
-        let saved_offset_ms = host
-            .runtime_record
-            .and_then(|record| record.clock_offset_ms);
-        node.set_clock_origin(world.get_now() - host.lost_duration, saved_offset_ms);
         Ok(Self {
-            node,
+            node: Node::new(options, map, store, world.rng.random(), Duration::ZERO)?,
             executor,
             links: Links::new(Address::Node(node_id)),
             inbox: VecDeque::new(),
@@ -110,17 +97,8 @@ impl Process {
     }
 
     /// Runs one iteration of the event loop. Returns whether the node proposed a new incarnation.
-    pub fn run_step(
-        &mut self,
-        world: &mut World,
-        cpu: &mut CpuBudget,
-        clock_skew: Duration,
-    ) -> Result<bool, StoreError> {
+    pub fn run_step(&mut self, world: &mut World, cpu: &mut CpuBudget) -> Result<bool, StoreError> {
         let mut proposals = Vec::new();
-        (self.node).set_wall_time(
-            world.get_now() - self.started_at,
-            world.get_now() + clock_skew,
-        );
         cpu.start_round(self.node.get_counters());
         while let Some((_, arrival)) =
             (self.inbox).pop_front_if(|_| cpu.admit_arrival(self.node.get_counters()))
@@ -209,7 +187,6 @@ impl Process {
             let session = GatewaySession::new(Arc::clone(&self.channel_cache), world.rng.random());
             self.sessions
                 .insert(gateway, (GatewayId(connection_id.0), session));
-            self.handle_input(world, Input::GatewayOpened(GatewayId(connection_id.0)))?;
         }
         Ok(())
     }
@@ -258,11 +235,8 @@ impl Process {
                 Action::SaveRuntimeRecord(history, _) => {
                     let is_stale =
                         world.options.start_defect == Some(StartDefect::StaleRuntimeFile);
-                    let record = RuntimeRecord {
-                        history,
-                        clock_offset_ms: self.node.find_clock_offset_ms(),
-                    };
-                    self.runtime_record = self.runtime_record.filter(|_| is_stale).or(Some(record));
+                    self.runtime_record =
+                        self.runtime_record.filter(|_| is_stale).or(Some(history));
                 }
             }
         }

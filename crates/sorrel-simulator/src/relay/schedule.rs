@@ -121,8 +121,6 @@ pub enum FaultKind {
     NotRestored,
     /// The thread of one node or of all is up to 2,000 times slower, so that light traffic saturates it.
     SlowCpu,
-    /// A machine returns to a snapshot with its memory, and the nodes that were down and up change roles.
-    MemoryRollback,
 }
 
 /// A seed selects these from a stream of their own.
@@ -193,10 +191,6 @@ pub fn run_schedule(options: &ScheduleOptions) -> Result<Statistics, Violation> 
     if options.fault_kinds.is_empty() && rng.random_ratio(1, 3) {
         schedule.fault_kinds.push(FaultKind::SlowCpu);
     }
-    let mut rng = derive_rng(options.seed, "relay memory rollback", 0);
-    if options.fault_kinds.is_empty() && rng.random_ratio(1, 4) {
-        schedule.fault_kinds.push(FaultKind::MemoryRollback);
-    }
     schedule.cluster.start_traffic();
     for round_index in 0..ROUND_COUNT {
         schedule.start_round()?;
@@ -254,7 +248,7 @@ impl Schedule {
             let kinds = kinds.filter(|kind| {
                 !MAJORITY_FAULT_KINDS.contains(kind)
                     && !RESTART_FAULT_KINDS.contains(kind)
-                    && !matches!(kind, FaultKind::SlowCpu | FaultKind::MemoryRollback)
+                    && **kind != FaultKind::SlowCpu
             });
             fault_kinds.extend(kinds.filter(|_| rng.random()));
         }
@@ -419,7 +413,6 @@ impl Schedule {
             }
             FaultKind::HiddenRollback => self.start_hidden_rollback(node_id, false),
             FaultKind::ErasedWitness => self.start_hidden_rollback(node_id, true),
-            FaultKind::MemoryRollback => self.start_memory_rollback(node_id),
             FaultKind::Reboot => self.interrupt_node(node_id, Cluster::shut_down_machine),
             FaultKind::ShortRollback => self.start_rollback(node_id, SecondFault::None)?,
             FaultKind::RollbackDuringMove => self.start_rollback(node_id, SecondFault::Move)?,

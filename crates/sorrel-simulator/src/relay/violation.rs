@@ -122,10 +122,6 @@ pub enum Violation {
     #[error("node_id={} started a new incarnation on an intact disk", .0.0)]
     NeedlessIncarnation(NodeId),
 
-    /// A node reported lost time, although no clock has stood still or jumped.
-    #[error("node_id={} restarted without having lost time", .0.0)]
-    NeedlessRestart(NodeId),
-
     /// The cluster did not reach a state that it must reach by itself.
     #[error("timeout={timeout:?} expired before {condition}")]
     Timeout {

@@ -40,8 +40,6 @@ pub(super) struct World {
     pub gateway_metrics: Arc<Metrics>,
     pub trace: Trace,
     pub statistics: Statistics,
-    /// A wall clock has jumped, which any node may take for a loss of its own time.
-    pub has_clock_jump: bool,
     /// The first broken promise.
     pub violation: Option<Violation>,
 }
@@ -134,7 +132,6 @@ impl World {
             gateway_metrics: Arc::default(),
             trace: Trace::new(options.is_tracing),
             statistics: Statistics::default(),
-            has_clock_jump: false,
             violation: None,
         }
     }

@@ -353,78 +353,19 @@ fn suspended_coordinator_counts_no_vote_from_before_a_restore() {
     });
 }
 
-/// `A` and `B` confirm a cell, and `B` returns to a snapshot with memory that is `age` old.
-fn roll_back_with_memory(scenario: &mut Scenario, age: Duration) -> TestResult {
-    let cluster = &mut scenario.cluster;
-    cluster.kill_node(C);
-    cluster.run_for(6 * SECOND)?;
-    let (snapshot, taken_at) = (cluster.take_memory_snapshot(B).unwrap(), cluster.get_now());
-    cluster.run_for(SECOND)?;
-    cluster.store_cells(A, scenario.mailbox, 1)?;
-    cluster.run_for(taken_at + age - cluster.get_now())?;
-    cluster.kill_node(A);
-    cluster.start_node(C);
-    cluster.restore_memory_snapshot(B, snapshot);
-    Ok(())
-}
-
-#[test]
-fn node_that_returns_to_a_snapshot_with_memory_pulls_from_its_partners() {
-    let defect = StartDefect::Clause(StartClause::NewLinkNeedsClockCheck);
-    assert_defect_is_found(defect, 1, |scenario| {
-        roll_back_with_memory(scenario, 3 * SECOND)
-    });
-}
-
-#[test]
-fn runtime_file_from_a_snapshot_with_memory_proves_no_start() {
-    let defect = StartDefect::Clause(StartClause::NewLinkNeedsClockCheck);
-    assert_defect_is_found(defect, 1, |scenario| {
-        roll_back_with_memory(scenario, 3 * SECOND)?;
-        scenario.cluster.kill_node(B);
-        scenario.cluster.start_node(B);
-        Ok(())
-    });
-}
-
-/// `B` and `D` return to their snapshots together, so their link and their clocks agree.
-fn roll_back_with_memory_beside_a_neighbor(machine_id: u32) -> TestResult {
-    let mut scenario = Scenario::start(4, None)?;
-    let cluster = &mut scenario.cluster;
-    for node_id in [B, D] {
-        cluster.set_machine_id(node_id, machine_id);
-        cluster.run_for(3 * SECOND)?;
-    }
-    cluster.kill_node(C);
-    cluster.run_for(6 * SECOND)?;
-    let snapshots = [B, D].map(|node_id| (node_id, cluster.take_memory_snapshot(node_id).unwrap()));
-    cluster.run_for(3 * SECOND)?;
-    cluster.store_cells(A, scenario.mailbox, 1)?;
-    cluster.run_for(10 * SECOND)?;
-    cluster.kill_node(A);
-    cluster.start_node(C);
-    for (node_id, snapshot) in snapshots {
-        cluster.restore_memory_snapshot(node_id, snapshot);
-    }
-    scenario.read_everywhere()
-}
-
-#[test]
-fn node_on_the_same_machine_refutes_no_lost_time() -> TestResult {
-    roll_back_with_memory_beside_a_neighbor(1)
-}
-
 #[test]
 #[should_panic(expected = "known issue 33.3")]
-fn return_of_two_machines_to_snapshots_with_memory_hides_no_write() {
-    roll_back_with_memory_beside_a_neighbor(0).expect("known issue 33.3");
-}
-
-#[test]
-#[should_panic(expected = "known issue 33.3")]
-fn return_to_a_snapshot_with_memory_within_two_seconds_hides_no_write() {
+fn return_to_a_snapshot_with_memory_hides_no_write() {
     let mut scenario = Scenario::start(1, None).unwrap();
-    roll_back_with_memory(&mut scenario, 3 * SECOND / 2).unwrap();
+    scenario.cluster.kill_node(C);
+    scenario.cluster.run_for(6 * SECOND).unwrap();
+    let snapshot = scenario.cluster.take_memory_snapshot(B).unwrap();
+    scenario.store_without(C).unwrap();
+    scenario.cluster.kill_node(A);
+    scenario.cluster.start_node(C);
+
+    scenario.cluster.restore_memory_snapshot(B, snapshot);
+
     scenario.read_everywhere().expect("known issue 33.3");
 }
 
@@ -443,59 +384,6 @@ fn paused_or_isolated_node_votes_again_beside_a_dead_one() -> TestResult {
         cluster.run_for(5 * SECOND)?;
         cluster.store_cells(B, MailboxIndex(0), 1)?;
     }
-    Ok(())
-}
-
-/// Only the gateways have heard `A` without a gap.
-#[test]
-fn peer_that_reboots_with_a_wrong_clock_beside_a_dead_node_stops_no_write() -> TestResult {
-    let mut cluster = Cluster::start(ClusterOptions::default())?;
-    cluster.kill_node(C);
-    cluster.run_for(6 * SECOND)?;
-    cluster.shut_down_machine(B);
-    cluster.set_clock_skew(B, 3 * SECOND);
-    cluster.start_node(B);
-    cluster.run_for(10 * SECOND)?;
-
-    cluster.store_cells(A, MailboxIndex(0), 1).map(drop)
-}
-
-#[test]
-fn runtime_file_keeps_the_clock_of_a_peer_that_is_down() -> TestResult {
-    let mut cluster = Cluster::start(ClusterOptions::default())?;
-    cluster.set_clock_skew(C, 3 * SECOND);
-    cluster.store_cells(A, MailboxIndex(0), 1)?;
-    cluster.run_for(3 * SECOND)?;
-    cluster.store_cells(A, MailboxIndex(0), 1)?;
-    cluster.kill_node(C);
-    for _ in 0..2 {
-        cluster.kill_node(A);
-        cluster.start_node(A);
-        cluster.run_for(6 * SECOND)?;
-    }
-    for node_id in [A, B] {
-        cluster.kill_node(node_id);
-    }
-    for node_id in [A, C] {
-        cluster.start_node(node_id);
-    }
-    cluster.run_for(10 * SECOND)?;
-
-    cluster.store_cells(A, MailboxIndex(0), 1).map(drop)
-}
-
-#[test]
-fn peer_that_restarts_with_a_wrong_clock_restarts_no_other_node() -> TestResult {
-    let mut cluster = Cluster::start(ClusterOptions::default())?;
-    cluster.store_cells(A, MailboxIndex(0), 1)?;
-    cluster.kill_node(C);
-    cluster.set_clock_skew(C, 3600 * SECOND);
-    cluster.start_node(C);
-    cluster.run_for(10 * SECOND)?;
-    cluster.kill_node(B);
-    cluster.store_cells(A, MailboxIndex(0), 1)?;
-
-    assert_eq!(cluster.get_status(A).counters.confirmed_updates, 2);
     Ok(())
 }
 

@@ -58,7 +58,7 @@ enum Rule {
     VoteNamesProcesses,
     WitnessNeedsEntry,
     JoinNeedsGeneration,
-    /// A process that returns from a snapshot with memory notices that by its peers' clocks, and ends.
+    /// An assumption: no snapshot includes the memory of the process.
     RestoreEndsProcess,
 }
 

@@ -32,8 +32,8 @@ fn keeps_every_promise_under_faults_of_devices_gateways_and_nodes() {
     let clusters = runs.iter().map(|run| run.cluster.unwrap());
     let total = clusters.reduce(std::ops::Add::add).unwrap();
     for (kind, count) in total.fault_counts {
-        let is_expected = !relay::MAJORITY_FAULT_KINDS.contains(&kind)
-            && !matches!(kind, FaultKind::SlowCpu | FaultKind::MemoryRollback);
+        let is_expected =
+            !relay::MAJORITY_FAULT_KINDS.contains(&kind) && kind != FaultKind::SlowCpu;
         assert_eq!(count > 0, is_expected, "{kind:?} has count={count}");
     }
     assert!(

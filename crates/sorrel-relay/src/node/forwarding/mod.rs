@@ -71,9 +71,7 @@ impl Forwarder {
             GatewayRequest::Unsubscribe(tag) => {
                 (!self.cancel_subscription(context, (gateway_id, tag))).then_some(request)
             }
-            GatewayRequest::PushesSent(_) | GatewayRequest::Ping | GatewayRequest::ClockEcho(_) => {
-                Some(request)
-            }
+            GatewayRequest::PushesSent(_) | GatewayRequest::Ping => Some(request),
         }
     }
 
@@ -123,7 +121,7 @@ impl Forwarder {
                 }
                 None => {}
             },
-            GatewayEvent::Pong | GatewayEvent::Lagging | GatewayEvent::ClockProbe(_) => {}
+            GatewayEvent::Pong | GatewayEvent::Lagging => {}
         }
     }
 

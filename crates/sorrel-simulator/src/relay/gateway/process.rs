@@ -196,8 +196,7 @@ impl GatewayProcess {
         match (self.links).handle_packet(world, Address::Node(node_id), packet) {
             Some(LinkEvent::Opened(_)) => {
                 (self.open_links).insert(node_id, OpenLink { heard_at });
-                self.router
-                    .handle_link_opened(node_id, self.origin + heard_at);
+                self.router.handle_link_opened(node_id);
             }
             Some(LinkEvent::Closed) => self.handle_link_closed(world, node_id, outputs),
             Some(LinkEvent::Received(message)) => {
@@ -235,7 +234,7 @@ impl GatewayProcess {
                     decoder.end_exchange((node_id, tag), Failure::Unavailable),
                 )
             }
-            NodeLinkFrame::Pong | NodeLinkFrame::Lagging | NodeLinkFrame::ClockProbe(_) => return,
+            NodeLinkFrame::Pong | NodeLinkFrame::Lagging => return,
         };
         outputs.extend(observation.map(|value| GatewayOutput::Link(node_id, tag, value)));
     }

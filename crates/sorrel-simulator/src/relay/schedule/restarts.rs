@@ -39,25 +39,6 @@ impl Schedule {
         self.schedule_step(SECOND / 100..SECOND, restart);
     }
 
-    /// The same with a snapshot that has the process.
-    pub(super) fn start_memory_rollback(&mut self, node_id: NodeId) {
-        let [lagging, current] = self.select_minorities(node_id);
-        lagging.iter().for_each(|id| self.cluster.kill_node(*id));
-        self.schedule_step(SECOND / 100..8 * SECOND, move |schedule| {
-            let snapshot = schedule.cluster.take_memory_snapshot(node_id);
-            schedule.schedule_step(6 * SECOND..20 * SECOND, move |schedule| {
-                let cluster = &mut schedule.cluster;
-                if let Some(snapshot) = snapshot
-                    && cluster.has_loss_budget(node_id)
-                {
-                    cluster.restore_memory_snapshot(node_id, snapshot);
-                }
-                lagging.iter().for_each(|id| cluster.start_node(*id));
-                (current.iter()).for_each(|id| schedule.interrupt_node(*id, Cluster::kill_node));
-            });
-        });
-    }
-
     /// Briefly keeps writes from a minority. The node then restarts with damage, and others stop.
     pub(super) fn start_log_tail_damage(&mut self, node_id: NodeId) {
         let [lagging, current] = self.select_minorities(node_id);
