@@ -20,4 +20,6 @@ Open.
 
 A second look at the link code found no fix either. The new device and the relay see the same if the user meant the group that adds it first, or the one that comes second. The second adder, which gets `LinkCodeUsed`, could seal a signal that stops the device. But the device has joined and may have sent blobs by then, and whoever saw the code could stop a rightful member for good. A wait before joining does not help, since the user's `add` can be arbitrarily late.
 
+An independent model upheld this for the present messages only. One more stored fact, the second code of the table, tells the two groups apart, so the bug stays open.
+
 **Test.** `test_link_code_does_not_let_another_group_take_the_device` in `regressions/tests/test_security.py`, an expected failure.

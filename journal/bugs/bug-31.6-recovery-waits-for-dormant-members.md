@@ -19,4 +19,6 @@ For any other member the sender and the relay have the same bytes in these execu
 
 Only the laptop and the relay have stored that removal. `sent`, `synced` or a deletion ([30.3](bug-30.3-removed-device-erases-notes.md)) would be a wrong answer in the second, so the first waits too.
 
+An independent model upheld this for a loss of all shards. It does not cover a recorded loss that spares the shard of the next roster slot: if that slot is empty, nobody has ended the epoch. That was found by reading, and not built.
+
 **Test.** `test_new_blob_becomes_sent_beside_a_dormant_member`, an expected failure. `no_blob_is_sent_after_a_loss_beside_a_dormant_restricted_member` fails with the attempt.

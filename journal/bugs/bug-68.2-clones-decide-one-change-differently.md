@@ -18,6 +18,6 @@ An addition or a forced change needs no token before its claim, because the rost
 
 **Cost.** Two more round trips for an unforced `remove` or `leave`, and one for a rejection. One epoch for each revocation.
 
-**Not covered.** An original that runs 0.4.0 ignores a revocation. Two resumed snapshots of one process have both requested the change, so the third case remains for them. Only an epoch for every rejection would close it.
+**Not covered.** An original that runs 0.4.0 ignores a revocation. Two resumed snapshots of one process have both requested the change, so the third case remains for them. Only an epoch for every rejection would close it. So an algorithm exists, and both cases are open. Neither has a failing test.
 
 **Test.** `cloned_changes.rs` in the simulator's tests.

@@ -12,6 +12,6 @@ Fixed for backups in new files. Open for snapshots that keep their files.
 
 **Cost.** One needless entry on each present and later device if all members have moved their directories under 0.1.0, and one more slot read per drain there.
 
-**What remains.** Two snapshots have the same bytes, file identities and mailboxes as a pair that never added a device, since 0.1.0 left no tokens and its originals have acked every cell. The unknown member has stored nothing that they can find until it upgrades. A wait for it never ends in the ordinary pair. A report would reach every group of 0.1.0, and so say nothing. Nobody has tried to refute this argument yet. Reading the requests for good would at least add that member later, at one read per drain for every imported device. That was not built.
+**What remains.** Two snapshots have the same bytes, file identities and mailboxes as a pair that never added a device, since 0.1.0 left no tokens and its originals have acked every cell. The unknown member has stored nothing that they can find until it upgrades. A wait for it never ends in the ordinary pair. A report would reach every group of 0.1.0, and so say nothing. An independent model found no difference between the two either. But a `LostHistory` would make `synced` true in both, so this is no proof, and the bug stays open. Reading the requests for good would at least add that member later, at one read per drain for every imported device. That was not built.
 
 **Test.** `copies_from_before_an_addition_report_a_loss_and_add_that_member`, and `test_two_backups_from_before_an_addition_are_not_falsely_synced`, whose snapshots are an expected failure.
