@@ -22,7 +22,7 @@ runs. The second needs a loss report before `synced`, and in the first that repo
 **Default.** Both get the report. It was first rejected because a `lost` event would be false in the first run. `LostHistory` with a cause claims only that completeness is unproven, which is true in both
 ([completeness.md](../decisions/completeness.md)). A founder that was copied before its first token, and finds no foreign one, appends it with `CopiedDirectory`. It waits for nothing and passes nothing on, so 20.151 does not recur.
 
-A snapshot from before a roster change can still get `sent` in its old epoch, if no running member knows of the change. A wait would never end in the first run.
+A snapshot from before a roster change can still get `sent` in its old epoch, if no running member knows of the change. A wait would never end in the first run. An independent model could not refute this: a group of one can store its first addition nowhere else than on the relay and the added device.
 
 **Test.** `changes_the_instance_id_only_when_a_backup_overwrites_the_files`, the in-place case of `test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost`, and
 `snapshot_is_noticed_after_a_wipe_if_a_peer_has_heard_from_its_original_since`. For the default, `sender_that_is_restored_from_a_snapshot_after_a_wipe_causes_a_loss_report`

@@ -24,7 +24,7 @@ If no witness has one for it either, it draws a new incarnation, and on a majori
 |---|---|
 | The birth time of the data directory | `tar` and `rsync` keep directories. |
 | The inode | Some file systems change it at each mount. |
-| Only the birth time of the position file | Landed first. A tester restored the data beside new credentials, which went unnoticed, and copied only the credentials, which started a recovery (77.2). |
+| Only the birth time of the position file | Landed first. A model restored the data beside new credentials, which went unnoticed, and copied only the credentials, which started a recovery (77.2). |
 | A file that never changes | `rsync` skips it. |
 | Every copy draws an incarnation | Moving two nodes at once would record a loss beside an intact third. |
 
