@@ -19,6 +19,8 @@ They precede [49.7](../bugs/bug-49.7-small-blobs-overfill-a-portion.md), which m
 |---|---|---|---|---|
 | Downloads | 3.6 | 3.1 | 3.1 | 4.2 |
 
+After the fix of [48.1](../bugs/bug-48.1-portions-behind-a-gap.md) they were 4.3, 3.4, 3.4 and 4.2, and just before it 4.1 at 5 KB. So the goal of four downloads is missed at both ends.
+
 At 10 MiB a portion is one blob, because joining it takes its size again.
 
 **Wrong guess.** The simulator passed at once, and the first runs on SQLite delivered nothing at 5 KB and at 10 MiB. The model relay has no limit on unacked cells, and the simulated disk has no write-ahead log.

@@ -46,5 +46,6 @@ A seed fixes the random numbers, and not the timing.
 | With the queue of writes | 9109, 26183, 61991 | | [44.2](../bugs/bug-44.2-repeated-call-fails-and-is-delivered.md) in 9109 |
 | With its fix | 9109 again; 15427, 38861, 90053 | 40,098 | No violation
 | With the fixes of 53.1 to 53.8 | 4447, 52813, 83311 | 35,757 | No violation |
+| With a browser's reserve and instance ID | 69017, 69431, 69877 | 38,633 | No violation |
 
 **Wrong guess.** The first checker required ascending numbers of each sender, and failed in seed 101. A restored device that sends before it connects forks its stream, as the protocol says. It now allows one step back for each restored ID.

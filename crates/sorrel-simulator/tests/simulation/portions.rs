@@ -218,9 +218,8 @@ fn notices_the_loss_of_any_shard_between_two_portions() {
     }
 }
 
-/// Bug 73.2. The acknowledgment and the replies that do not fit arrive in one commit.
-#[test]
-fn sender_of_a_pair_prunes_after_a_pass_of_one_commit() {
+/// Returns a full, sleeping phone of a pair. Its mailbox has the acknowledgment of its 5 blobs, and a reply.
+fn fill_sender_of_pair() -> (Simulation, DeviceHandle) {
     let mut simulation = Simulation::from_seed(9);
     let [phone, laptop] = simulation.create_group();
     simulation.set_presence(laptop, Presence::Asleep);
@@ -231,9 +230,31 @@ fn sender_of_a_pair_prunes_after_a_pass_of_one_commit() {
     simulation.run_for(MINUTE);
     simulation.set_disk_space(phone, DiskSpace::Low);
 
+    (simulation, phone)
+}
+
+/// Bug 73.2. The acknowledgment and the replies that do not fit arrive in one commit.
+#[test]
+fn sender_of_a_pair_prunes_after_a_pass_of_one_commit() {
+    let (mut simulation, phone) = fill_sender_of_pair();
+
     simulation.run_short_sync(phone, MINUTE);
 
     assert_eq!(simulation.prune(phone), 5);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 78.3")]
+fn full_sender_prunes_after_relay_data_loss() {
+    let (mut simulation, phone) = fill_sender_of_pair();
+    simulation.wipe_relay();
+    simulation.run_for(MINUTE);
+
+    for _ in 0..3 {
+        simulation.run_short_sync(phone, MINUTE);
+    }
+
+    assert_eq!(simulation.prune(phone), 5, "known issue: 78.3");
 }
 
 #[test]
