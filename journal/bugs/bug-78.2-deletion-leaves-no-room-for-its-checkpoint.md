@@ -9,3 +9,5 @@
 **Fix.** A deletion checks that too, and otherwise fails without an effect.
 
 **Test.** `test_deletion_that_exceeds_a_small_reserve_does_not_block_prune`.
+
+**Still open.** That reserve is too small for the log of a large deletion, own or a member's. One of 2,000 blobs fails. No fix was built. `test_large_deletion_works_with_a_small_reserve` is an expected failure.

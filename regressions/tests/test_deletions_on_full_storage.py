@@ -196,18 +196,35 @@ def test_waiting_replacement_is_deleted_on_a_full_disk(root, has_trigger):
     assert select_events(laptop.receive_synced_inbox(), "deletion")
 
 
-def test_deletion_that_exceeds_a_small_reserve_does_not_block_prune(root, has_trigger):
-    """Bug 78.2."""
+def create_small_database(root):
+    """Returns a phone on `volume` with 10 MB of delivered blobs, and its inbox."""
     mount_volume(root / "volume", "128M")
     phone, laptop = create_group(Cluster(root).start_all(), "volume/phone laptop")
     laptop.send_blobs([os.urandom(3000) for _ in range(2000)])
     inbox = phone.receive_synced_inbox()
     sync_devices([laptop, phone], 2)
+    return phone, inbox
+
+
+def test_deletion_that_exceeds_a_small_reserve_does_not_block_prune(root, has_trigger):
+    """Bug 78.2."""
+    phone, inbox = create_small_database(root)
     fill_volume(root / "volume")
     if has_trigger:
         blob_ids = [event["id"] for event in inbox[:500]]
         phone.run_command("delete", "--timeout=5s", *blob_ids, check=False)
 
     result = phone.run_command("prune", "--through", inbox[-1]["cursor"], check=False)
+
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.known_issue("78.2")
+def test_large_deletion_works_with_a_small_reserve(root, has_trigger):
+    phone, inbox = create_small_database(root)
+    fill_volume(root / "volume", 0 if has_trigger else 64 * MIB)
+
+    blob_ids = [event["id"] for event in inbox]
+    result = phone.run_command("delete", "--timeout=60s", *blob_ids, check=False)
 
     assert result.returncode == 0, result.stderr
