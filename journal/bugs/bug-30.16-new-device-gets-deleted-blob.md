@@ -14,6 +14,6 @@
 
 **What remains.** In each case the new device has neither the deletion nor a running member with it, and an outdated member offers the blob. It sees the same if nobody has deleted that blob: the adder lacked the deletion, or 0.4.0 has left no digests. If the adder is removed during `add`, or the relay has lost its upload, the digests can show that a deletion is missing. But only a dormant member may have it, so the device would wait where it does not today. A backup has the blob in its own storage.
 
-An independent check has refuted the first of those for authors of this release: their [deletion markers](../decisions/deletion-quarantine.md#deletion-markers) show that a deletion is missing. Using them would also mean a wait for a dormant member, so it was not built.
+An independent check has refuted the first of those for authors of this release: their [deletion markers](../decisions/deletion-quarantine.md#deletion-markers) show that a deletion is missing. So that case is an open bug with a fix left to try: the new device reads those markers, and withholds the history until it has their deletions. It would then wait for a dormant member.
 
 **Test.** `new_device_applies_the_deletions_of_its_removed_adder`, `test_deletions_for_new_devices.py`, `deletion_transfers.rs` in the simulator's tests, and the oracle's rule "late disclosure". That rule now covers the deletions that the adder had, replacements included, instead of all explicit ones that were `sent`.

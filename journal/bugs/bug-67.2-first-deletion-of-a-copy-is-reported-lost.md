@@ -6,8 +6,8 @@
 
 **Cause.** An attachment lacks the predecessor that the first record of a copy has, so the device asks for that record. Every member has pruned past it.
 
-**Fix.** Where that record would be reported as lost, the attachment enters the stream without its predecessor.
+**Fix.** Where that record would be reported as lost, the attachment enters the stream without its predecessor. The other gaps end first, since one may have that predecessor: the first fix omitted this, and `deletion` seed 67060606 failed with "gap".
 
-**Cost.** That stream is not ordered after the earlier ID's, as after the report.
+**Cost.** That stream waits for the other gaps. Two such streams have no order among themselves.
 
 **Test.** `deletion_that_begins_the_stream_of_a_copy_is_not_reported_as_lost` in the simulator's tests.
