@@ -16,4 +16,4 @@
 
 An independent check has refuted the first of those for authors of this release: their [deletion markers](../decisions/deletion-quarantine.md#deletion-markers) show that a deletion is missing. So that case is an open bug with a fix left to try: the new device reads those markers, and withholds the history until it has their deletions. It would then wait for a dormant member.
 
-**Test.** `new_device_applies_the_deletions_of_its_removed_adder`, `test_deletions_for_new_devices.py`, `deletion_transfers.rs` in the simulator's tests, and the oracle's rule "late disclosure". That rule now covers the deletions that the adder had, replacements included, instead of all explicit ones that were `sent`.
+**Test.** `new_device_gets_no_blob_whose_deletion_its_adder_lacks` is an expected failure. `new_device_applies_the_deletions_of_its_removed_adder`, `test_deletions_for_new_devices.py`, `deletion_transfers.rs` in the simulator's tests, and the oracle's rule "late disclosure". That rule now covers the deletions that the adder had, replacements included, instead of all explicit ones that were `sent`.

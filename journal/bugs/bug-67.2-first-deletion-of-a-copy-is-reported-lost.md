@@ -6,7 +6,7 @@
 
 **Cause.** An attachment lacks the predecessor that the first record of a copy has, so the device asks for that record. Every member has pruned past it.
 
-**Fix.** Where that record would be reported as lost, the attachment enters the stream without its predecessor. The other gaps end first, since one may have that predecessor: the first fix omitted this, and `deletion` seed 67060606 failed with "gap".
+**Fix.** Where that record would be reported as lost, the attachment enters the stream without its predecessor. The other gaps end first, since one may have that predecessor. That order has no test.
 
 **Cost.** That stream waits for the other gaps. Two such streams have no order among themselves.
 

@@ -382,3 +382,18 @@ fn backup_of_a_new_device_names_its_original_after_relay_data_loss() {
     simulation.run_until_converged_with_removals();
     assert_eq!(simulation.list_read_blobs(copy), blobs[1..]);
 }
+
+/// The laptop adds the device while the deletion is evicted from its mailbox, and both holders are dormant.
+#[test]
+#[should_panic(expected = "known issue: 30.16")]
+fn new_device_gets_no_blob_whose_deletion_its_adder_lacks() {
+    let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(1);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presence(laptop, Presence::Online);
+    let new_device = simulation.add_device(laptop);
+
+    simulation.run_for(MINUTE);
+
+    let read_blobs = simulation.list_read_blobs(new_device);
+    assert!(!read_blobs.contains(&blobs[0]), "known issue: 30.16");
+}
