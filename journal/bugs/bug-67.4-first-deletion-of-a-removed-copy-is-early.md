@@ -10,4 +10,4 @@
 
 **Cost.** If that record is pruned and a member is dormant, its number is deferred.
 
-**Test.** `first_deletion_of_a_removed_copy_follows_the_blobs_of_its_original` in the simulator's tests.
+**Test.** `first_deletion_of_a_removed_copy_follows_the_blobs_of_its_original` runs that seed. A simple script did not reach the case.

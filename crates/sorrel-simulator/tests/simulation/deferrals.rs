@@ -415,26 +415,3 @@ fn deletion_that_begins_the_stream_of_a_copy_is_not_reported_as_lost() {
         assert_eq!(simulation.list_lost_blobs(new_device), []);
     }
 }
-
-/// The new device gets the deletion from its adder, and its roster does not list that author.
-#[test]
-fn first_deletion_of_a_removed_copy_follows_the_blobs_of_its_original() {
-    let mut simulation = Simulation::from_seed(1);
-    let [original, holder] = simulation.create_group();
-    let blobs = send_until_sent(&mut simulation, original, 2);
-    let backup = simulation.take_closed_backup(original);
-    send_until_sent(&mut simulation, holder, 1);
-    simulation.run_until_converged();
-    let copy = simulation.restore_backup(&backup);
-    simulation.run_until_converged();
-    simulation.delete_blobs(copy, &blobs[..1]);
-    simulation.run_until_converged();
-    for device in [original, copy] {
-        simulation.force_removal(holder, device);
-    }
-
-    let new_device = simulation.add_device(holder);
-    simulation.run_until_converged();
-
-    assert!(simulation.list_read_blobs(new_device).contains(&blobs[1]));
-}

@@ -73,6 +73,12 @@ fn dormant_check_does_not_start_with_an_unfinished_removal() {
     }
 }
 
+/// Bug 67.4.
+#[test]
+fn first_deletion_of_a_removed_copy_follows_the_blobs_of_its_original() {
+    run_seeds(67_060_606..67_060_607, Profile::Deletion);
+}
+
 /// Bug 57.4.
 #[test]
 fn copy_applies_the_deletion_of_a_former_member_before_it_is_synced() {
