@@ -6,8 +6,8 @@
 
 **Cause.** Stubs are built only from the end of a gap, so each report relied on its end to name a missing blob. In a stream with copies, a lost end has its own report, and `report_deferred_losses` named the numbers below it later.
 
-**Fix.** Before that report, a range of numbers without an end gets the stubs and deletions that continue applied records. A stub whose parent is missing is not built, because its gap could wait for a dormant member. That parent is on another branch, so a blob is lost there.
+**Fix.** Before that report, a range of numbers without an end gets the stubs and deletions that continue applied records, also through lower numbers that another branch has. A stub whose parent is missing is not built, because its gap could wait for a dormant member. That parent is on another branch, so a blob is lost there.
 
 **Cost.** Two range scans for each such range, once.
 
-**Test.** `deleted_blob_below_a_lost_one_is_not_reported_as_lost` in the simulator's tests.
+**Test.** `deleted_blob_below_a_lost_one_is_not_reported_as_lost` in the simulator's tests, and `notes` seed 67070792 for the lower numbers.

@@ -79,6 +79,12 @@ fn first_deletion_of_a_removed_copy_follows_the_blobs_of_its_original() {
     run_seeds(67_060_606..67_060_607, Profile::Deletion);
 }
 
+/// Bug 65.3.
+#[test]
+fn deleted_blobs_behind_a_fork_are_not_reported_as_lost() {
+    run_seeds(67_070_792..67_070_793, Profile::Notes);
+}
+
 /// Bug 57.4.
 #[test]
 fn copy_applies_the_deletion_of_a_former_member_before_it_is_synced() {

@@ -106,7 +106,8 @@ impl History {
             // Each report must name a missing blob. An end is one, but its number can be reported or applied already.
             let ranges = (self.deferrals.get(&sender)).map(Deferral::list_ranges_without_end);
             for seqs in ranges.unwrap_or_default() {
-                self.apply_described_records(sender, seqs, roster, context)?;
+                // Their ancestors may have numbers that another branch has too.
+                self.apply_described_records(sender, 1..=*seqs.end(), roster, context)?;
             }
             let database = &mut context.database;
             let Deferral { gaps, mut seqs } = self.deferrals.remove(&sender).unwrap_or_default();
