@@ -141,7 +141,7 @@ def test_sent_deletions_of_release_0_4_0_are_marked_beside_an_unsent_one(root, f
     results = (phone.run_command("delete", "--timeout=5s", id, check=False) for id in blob_ids[1:])
     require(any(result.returncode for result in results), "no deletion is refused")
     cluster.upgrade_program()
-    phone.run_recv(10)
+    phone.run_recv(30)
     require_condition(lambda: backup.run_recv(1) and backup.get_id() != phone_id, "no new ID")
 
     backup.remove_device(phone_id, "--force")

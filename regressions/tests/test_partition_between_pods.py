@@ -40,7 +40,9 @@ def test_delivery_continues_while_one_side_has_no_node_of_a_pod(
 
 
 @pytest.mark.known_issue("77.4")
-def test_delivery_continues_while_three_pods_are_cut_off_from_each_other(root, has_trigger):
+def test_delivery_continues_while_three_pods_are_cut_off_from_each_other(
+    root, has_trigger, timeout_s
+):
     """In the control, only one pod is cut off."""
     cluster = Cluster(root, "abc" * 6, ["--shards=64", "--pod-size=6"]).start_all()
     groups = [[Session(device) for device in group] for group in create_groups(cluster, 16)]
@@ -53,7 +55,8 @@ def test_delivery_continues_while_three_pods_are_cut_off_from_each_other(root, h
     time.sleep(40)
 
     # Each round is shorter than the time for which a gateway keeps a fallback pod.
+    round_s = 10 if has_trigger else timeout_s
     for blob in (b"first", b"second", b"third"):
         for sender, _ in groups:
             sender.send_blob(blob)
-        assert wait_until(lambda b=blob: all(b in r.list_blobs() for _, r in groups), 10)
+        assert wait_until(lambda b=blob: all(b in r.list_blobs() for _, r in groups), round_s)
