@@ -228,3 +228,16 @@ def test_large_deletion_works_with_a_small_reserve(root, has_trigger):
     result = phone.run_command("delete", "--timeout=60s", *blob_ids, check=False)
 
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.known_issue("79.1")
+def test_database_without_a_reserve_opens_on_a_full_disk(root, has_trigger):
+    mount_volume(root / "volume", "128M")
+    phone, laptop = start_pair(root, "volume/phone laptop", "native")
+    phone.send_blobs([os.urandom(1000)])
+    sync_devices([laptop, phone], 2)
+    fill_volume(root / "volume", 0 if has_trigger else 64 * MIB)
+
+    result = phone.run_command("prune", check=False)
+
+    assert result.returncode == 0, result.stderr
