@@ -32,10 +32,12 @@ pub async fn count_known_own_blobs(client: &Client, database: &Database) -> Resu
     Ok(count.min(stored_count))
 }
 
+/// The roster lists a new ID only some round trips after `Progress` has reported it.
 async fn find_previous_id(client: &Client) -> Result<Option<DeviceId>> {
     let status = client.get_status().await?;
     let own = (status.members.iter()).find(|member| member.device_id == status.device_id);
-    Ok(own.and_then(|member| member.previous_id))
+    let listed_id = own.and_then(|member| member.previous_id);
+    Ok((client.watch_progress().borrow().previous_id).or(listed_id))
 }
 
 /// Returns the last `seq` of this device under the ID `sender`, by binary search up to `max_count`.
