@@ -33,8 +33,10 @@ def test_queued_blob_survives_a_power_loss_before_a_late_writeback(root, has_tri
     """No namespace can delay writeback, so it deletes the index that Chromium does not sync."""
     profile = root / "profile"
     options = json.dumps({"relayUrl": Cluster(root).url, "name": "Browser", "isOnline": False})
-    run_in_browser(profile, f'await (await Client.create("notes", {options})).send("note");')
-    run_in_browser(profile, END_MIRROR)
+    create = f'await (await Client.create("notes", {options})).send("note");'
+    for statements in (create, END_MIRROR):
+        result = run_in_browser(profile, f'{statements} return "done";')
+        require(result == "done", f"result={result} of statements={statements}")
     (index_directory,) = profile.glob("Default/File System/*/t/Paths")
     if has_trigger:
         shutil.rmtree(index_directory)
