@@ -17,9 +17,9 @@ from harness.processes import SETUP_TIMEOUT_S, SORREL, require, require_conditio
 from harness.services import PushService
 
 
-def restart_processes(cluster):
+def restart_processes(cluster, excluded_names=()):
     cluster.restart_nodes(*cluster.nodes)
-    names = [name for name in cluster.processes if name not in cluster.nodes]
+    names = [name for name in cluster.processes if name not in (*cluster.nodes, *excluded_names)]
     cluster.stop_processes(*names, signal_number=signal.SIGTERM)
     cluster.start_processes(*names)
     cluster.wait_until_healthy()
@@ -373,31 +373,56 @@ def test_root_rotation_replaces_the_keys_of_the_notifier(root, has_trigger):
     assert not any(secrets[key].encode() in leaked_bytes for key in ("seed", "vapid_key"))
 
 
-def test_device_is_woken_during_and_after_a_root_rotation(root, timeout_s):
-    """Its first ticket works until `finish`, and the new URL makes it renew that ticket."""
+def start_group_with_push(root):
     service, cluster = PushService(), Cluster(root, options=["--shards", 8])
     cluster.add_notifier(service.origin)
     laptop, phone = create_group(cluster.start_all(), "laptop phone")
     phone.run_command("set-push", "--web-push", f"{service.origin}/phone", "--timeout=120s")
+    return service, cluster, laptop, phone
 
-    def assert_phone_is_woken():
-        sync_devices([phone, laptop], 2)
-        service.paths.clear()
-        session = Session(laptop)
-        session.send_blob(b"note")
-        assert wait_until(lambda: service.paths, timeout_s)
-        session.kill_process()
+
+def is_push_sent(service, sender, timeout_s):
+    service.paths.clear()
+    session = Session(sender)
+    session.send_blob(b"note")
+    result = wait_until(lambda: service.paths, timeout_s)
+    session.kill_process()
+    return result
+
+
+def test_device_is_woken_during_and_after_a_root_rotation(root, timeout_s):
+    """Its first ticket works until `finish`, and the new URL makes it renew that ticket."""
+    service, cluster, laptop, phone = start_group_with_push(root)
 
     url = cluster.run_command("rotate-root", "start").stdout
     restart_processes(cluster)
-    assert_phone_is_woken()
+    sync_devices([phone, laptop], 2)
+    assert is_push_sent(service, laptop, timeout_s)
 
     for device in (laptop, phone):
         device.run_command("set-relay", "--relay", url)
     sync_devices([phone])
     run_step(cluster, "rotate-root", "finish")
     restart_processes(cluster)
-    assert_phone_is_woken()
+    sync_devices([phone, laptop], 2)
+    assert is_push_sent(service, laptop, timeout_s)
+
+
+@pytest.mark.known_issue("77.5")
+def test_device_that_gets_the_new_url_early_is_woken(root, has_trigger, timeout_s):
+    """The trigger is that the phone's last sync precedes the notifier's restart."""
+    service, cluster, laptop, phone = start_group_with_push(root)
+    url = cluster.run_command("rotate-root", "start").stdout
+    restart_processes(cluster, excluded_names=["notifier"] if has_trigger else [])
+    for device in (laptop, phone):
+        device.run_command("set-relay", "--relay", url)
+    sync_devices([phone, laptop], 2)
+
+    restart_processes(cluster)
+    run_step(cluster, "rotate-root", "finish")
+    restart_processes(cluster)
+
+    assert is_push_sent(service, laptop, timeout_s)
 
 
 def load_server_context(credentials_file, copy_file):
