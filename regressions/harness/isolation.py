@@ -130,6 +130,8 @@ class Network:
         run_ip_commands(
             f"link add {name} type veth peer name uplink netns {path}",
             f"address add {subnet}.1/24 dev {name}",
+            # An IPv6 link-local address would appear 1 to 2 s later, and abort Chromium's requests.
+            f"link set {name} addrgenmode none",
             f"link set {name} up",
         )
         run_ip_commands(
