@@ -6,8 +6,8 @@
 
 **Cause.** A restored device takes its new ID some round trips before the roster lists it. `is_own_id` read the previous ID only from the roster. In that interval it took the directory for a copy of a peer's, and gave its files a new nonce.
 
-**Fix.** It also reads `Progress::previous_id`. Open if an earlier process has ended in that interval, because the client then reports no previous ID.
+**Fix.** The app asks the device, which stores all its IDs, with `Client::list_earlier_ids`. A first fix read `Progress::previous_id`, which missed a restore that an earlier process had begun.
 
-**Cost.** None.
+**Cost.** One more method of the Rust client.
 
-**Test.** That test, which reaches the interval only by chance. With a temporary wait for the new ID before `is_own_id`, it failed 30 of 30 runs without the fix, and none of 30 with it. The remainder has no failing test.
+**Test.** The cases `interrupted` of that test. A proxy forwards nothing once the device has its new ID, and the app then runs offline.

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from .processes import require_condition
@@ -19,7 +20,8 @@ class SlowLink:
     """An HTTP proxy for devices, with a rate and a round trip.
 
     It ends each connection once that has carried `max_bytes` in one direction. It answers only
-    the first `max_connection_count` connections.
+    the first `max_connection_count` connections. It ends a connection instead of forwarding an
+    upload for which `may_upload` returns false.
     """
 
     def __init__(
@@ -28,7 +30,9 @@ class SlowLink:
         round_trip_s: float = 0,
         max_bytes: float = float("inf"),
         max_connection_count: int = 2**32,
+        may_upload: Callable[[], bool] = lambda: True,
     ) -> None:
+        self._may_upload = may_upload
         self._max_bytes, self._max_connection_count = max_bytes, max_connection_count
         self._bytes_per_s, self._round_trip_s = bytes_per_s, round_trip_s
         self.uploaded_bytes = 0
@@ -70,6 +74,8 @@ class SlowLink:
         with contextlib.suppress(OSError):
             for due_time, chunk in iter(chunks.get, (0, b"")):
                 time.sleep(max(0, due_time - time.monotonic()))
+                if is_upload and not self._may_upload():
+                    break
                 target.sendall(chunk)
                 if is_upload:
                     self.uploaded_bytes += len(chunk)

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, sync_devices
+from harness.faults import SlowLink
 from harness.notes import get_notes_directory, sync_notes, write_note
 from harness.processes import require
 
@@ -168,8 +169,23 @@ def test_edits_after_the_first_run_of_a_restored_device_are_kept(root, has_trigg
     assert set(edits.values()) <= set(read_notes(phone).values()), read_notes(phone)
 
 
+def interrupt_restore(device):
+    """Ends a process between its new ID and its join, and runs the notes app offline."""
+    old_id = device.get_id()
+    proxy = SlowLink(may_upload=lambda: device.get_id() == old_id)
+    with Session(device, "--proxy", proxy.url) as session:
+        session.require_event("restored")
+    member_ids = [member["id"] for member in device.get_status()["members"]]
+    require(device.get_id() not in member_ids, "the new ID has joined")
+    with device.cluster.network.refuse_connections("gateway-0"):
+        sync_notes(device, "--timeout=1s", check=False)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True], ids=["uninterrupted", "interrupted"])
 @pytest.mark.parametrize("expected_notes", [{}, {"final.md": "text"}], ids=["deleted", "renamed"])
-def test_restored_device_recreates_no_note_that_a_peer_removed(root, has_trigger, expected_notes):
+def test_restored_device_recreates_no_note_that_a_peer_removed(
+    root, has_trigger, expected_notes, is_interrupted
+):
     """Without the trigger, the original drains the deletion from its mailbox."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     sync_notes(phone)
@@ -188,6 +204,8 @@ def test_restored_device_recreates_no_note_that_a_peer_removed(root, has_trigger
 
     for backup, directory in backups.items():
         replace_directory(backup, directory)
+    if is_interrupted:
+        interrupt_restore(phone)
     for device in [phone, laptop] * 3:
         sync_notes(device, check=False)
     sync_notes(laptop)

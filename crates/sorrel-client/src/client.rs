@@ -63,6 +63,13 @@ impl Client {
         self.progress.borrow().device_id
     }
 
+    /// Returns the IDs that this device has had before its restores, oldest first. The roster lists a new ID,
+    /// with its previous one, only some round trips after the device has taken it.
+    pub async fn list_earlier_ids(&self) -> Result<Vec<DeviceId>, ClientError> {
+        self.read_device(|device| Ok(device.list_earlier_ids()?))
+            .await
+    }
+
     /// Returns the code with which a member adds this device, until it is in a group. It is a secret.
     pub fn get_link_code(&self) -> Option<LinkCode> {
         let is_added = self.progress.borrow().is_added;

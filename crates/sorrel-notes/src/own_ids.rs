@@ -7,9 +7,7 @@ use crate::database::Database;
 
 /// Returns whether `id` is this device's, now or before a restore.
 pub async fn is_own_id(client: &Client, id: DeviceId) -> Result<bool> {
-    Ok(id == client.get_device_id()
-        || find_previous_id(client).await? == Some(id)
-        || has_own_blob(client, id, 1).await?)
+    Ok(id == client.get_device_id() || client.list_earlier_ids().await?.contains(&id))
 }
 
 /// Returns how many of this device's own blobs `database` covers. Its count may be from another device,
@@ -24,20 +22,12 @@ pub async fn count_known_own_blobs(client: &Client, database: &Database) -> Resu
     );
     let stored_count = if sender == device_id {
         total_count
-    } else if find_previous_id(client).await? == Some(sender) {
+    } else if client.list_earlier_ids().await?.last() == Some(&sender) {
         total_count - count_own_blobs(client, device_id, total_count).await?
     } else {
         count_own_blobs(client, sender, total_count).await?
     };
     Ok(count.min(stored_count))
-}
-
-/// The roster lists a new ID only some round trips after `Progress` has reported it.
-async fn find_previous_id(client: &Client) -> Result<Option<DeviceId>> {
-    let status = client.get_status().await?;
-    let own = (status.members.iter()).find(|member| member.device_id == status.device_id);
-    let listed_id = own.and_then(|member| member.previous_id);
-    Ok((client.watch_progress().borrow().previous_id).or(listed_id))
 }
 
 /// Returns the last `seq` of this device under the ID `sender`, by binary search up to `max_count`.

@@ -169,6 +169,16 @@ impl<S: Storage> Device<S> {
         })
     }
 
+    /// Returns the IDs that this device has had before its restores, oldest first.
+    pub fn list_earlier_ids(&mut self) -> Result<Vec<DeviceId>, DeviceError> {
+        self.transact(|components, _| {
+            let identities = components.identities.get_all().iter();
+            let mut ids = Vec::from_iter(identities.map(|identity| identity.device_id));
+            ids.pop();
+            Ok(ids)
+        })
+    }
+
     /// Returns the name of a current or former member.
     pub fn get_device_name(&mut self, device_id: DeviceId) -> Result<Option<String>, DeviceError> {
         self.transact(|components, _| {
