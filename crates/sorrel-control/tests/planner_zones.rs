@@ -100,6 +100,9 @@ impl Model {
             }
         }
         self.needed_counts[zone] = counts[zone].min(other_count).max(self.needed_counts[zone]);
+        counts[zone] -= 1;
+        let max_count = counts.into_iter().max().unwrap();
+        (self.needed_counts.iter_mut()).for_each(|count| *count = max_count.min(*count));
     }
 
     fn get_zone(&self, node_id: NodeId) -> usize {
@@ -526,6 +529,26 @@ fn keeps_zones_while_a_full_cluster_grows_after_a_replacement() {
                 assert_eq!(model.count_spare_zones(entry.replicas.iter().copied()), 1);
             }
         }
+    }
+}
+
+#[test]
+fn keeps_zones_while_a_full_cluster_grows_after_a_replacement_in_every_zone() {
+    let mut model = Model::new(0, 3, 3, 3, 32);
+    (0..3).for_each(|zone| _ = model.add_node(zone));
+    for node_id in (0..3).map(NodeId) {
+        model.run_until_idle();
+        model.set_state(node_id, NodeState::Draining);
+        model.run_until_idle();
+        model.remove_empty_nodes();
+    }
+    model.fill_nodes(&model.list_usable_ids(), 77);
+
+    model.add_node(0);
+    model.run_until_idle();
+
+    for (_, entry) in model.map.list_shards() {
+        assert_eq!(model.count_spare_zones(entry.replicas.iter().copied()), 1);
     }
 }
 

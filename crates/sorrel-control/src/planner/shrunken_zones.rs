@@ -12,7 +12,8 @@ type NodeCounts<'map> = BTreeMap<&'map String, usize>;
 /// Returns the zones that have fewer nodes than another, and than a removal has left them in need of.
 ///
 /// A zone needs its size from before a removal only as far as enough other zones for a shard's remaining
-/// replicas were as large. Any further node was a successor, or added no room.
+/// replicas were as large. Any further node was a successor, or added no room. Once every zone is below a
+/// size, no zone needs it.
 pub(super) fn list_shrunken_zones(map: &ClusterMap) -> Vec<&String> {
     let mut node_ids = Vec::from_iter(map.list_nodes().map(|(node_id, _)| node_id));
     node_ids.extend(map.list_removed_ids());
@@ -26,6 +27,7 @@ pub(super) fn list_shrunken_zones(map: &ClusterMap) -> Vec<&String> {
     let mut needed_counts = NodeCounts::new();
     for node in removed_nodes {
         let mut counts = count_nodes_at(&nodes, node.get_change_version());
+        let max_count = counts.values().copied().max().unwrap_or(0);
         let previous_count = counts.remove(&node.zone).unwrap_or(0) + 1;
         let mut other_counts = Vec::from_iter(
             (counts.into_iter())
@@ -38,6 +40,7 @@ pub(super) fn list_shrunken_zones(map: &ClusterMap) -> Vec<&String> {
         *needed_count = previous_count
             .min(other_count.unwrap_or(0))
             .max(*needed_count);
+        (needed_counts.values_mut()).for_each(|count| *count = max_count.min(*count));
     }
     let counts = count_nodes_at(&nodes, map.get_version());
     let max_count = counts.values().copied().max().unwrap_or(0);
