@@ -1,11 +1,15 @@
 """`refresh` must not give the running gateways the settings of a removed one."""
 
+import hashlib
+import re
 import shutil
+import ssl
 import tomllib
 
-from harness.cluster import Cluster
+from harness.cluster import PORT, Cluster
 from harness.isolation import ROUTER_ADDRESS
 from harness.operator import copy_directory, read_files, restore_backup
+from harness.processes import require
 
 NEW_ADDRESS = f"{ROUTER_ADDRESS}:7600"
 
@@ -51,6 +55,27 @@ def test_backup_from_before_a_removal_is_refused_until_that_is_repeated(root):
     assert read_files(backup) == files
     cluster.run_command("remove", 0)
     cluster.run_command("rotate-key", "start")
+
+
+def test_verify_revokes_a_gateway_that_was_added_and_removed_after_the_backup(root):
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    backup = copy_directory(cluster.directory, root / "backup")
+    cluster.run_command("add-gateway", f"{cluster.network.add_host('gateway-1')}:{PORT}")
+    certificate_text = (cluster.directory / "gateway-1/tls.pem").read_text()
+    certificate = re.search(r"(?s)-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", certificate_text)[0]
+    digest = hashlib.sha256(ssl.PEM_cert_to_DER_cert(certificate)).hexdigest()
+    cluster.run_command("remove-gateway", 1)
+    machine_directory = cluster.directory
+
+    require(restore_backup(cluster, backup).returncode == 0, "`refresh` failed")
+    for step in ("start", "finish", "verify"):
+        cluster.run_command("rotate-token", step)
+        copy_directory(backup / "gateway-0", machine_directory / "gateway-0")
+        cluster.reload_gateways()
+
+    for name in cluster.nodes:
+        path = machine_directory / name / "credentials/directory-record.toml"
+        assert tomllib.loads(path.read_text())["revoked_certificate_digests"] == [digest]
 
 
 def test_refresh_deletes_only_the_position_files_that_were_copied_back(root):

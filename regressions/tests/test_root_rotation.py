@@ -408,6 +408,23 @@ def test_device_is_woken_during_and_after_a_root_rotation(root, timeout_s):
     assert is_push_sent(service, laptop, timeout_s)
 
 
+def test_restored_device_wakes_a_peer_after_a_root_rotation(root, timeout_s):
+    """Its original has acked the status with the peer's new ticket."""
+    service, cluster, laptop, phone = start_group_with_push(root)
+    sync_devices([laptop, phone], 2)
+    backup = laptop.copy_directory("backup")
+    url = cluster.run_command("rotate-root", "start").stdout
+    restart_processes(cluster)
+    for device in (laptop, phone, backup):
+        device.run_command("set-relay", "--relay", url)
+    sync_devices([phone, laptop], 3)
+    run_step(cluster, "rotate-root", "finish")
+    restart_processes(cluster)
+    sync_devices([phone, laptop], 2)
+
+    assert is_push_sent(service, backup, timeout_s)
+
+
 @pytest.mark.known_issue("77.5")
 def test_device_that_gets_the_new_url_early_is_woken(root, has_trigger, timeout_s):
     """The trigger is that the phone's last sync precedes the notifier's restart."""

@@ -31,6 +31,9 @@ pub struct DirectoryRecord {
     /// No gateway accepts one of these access tokens, even if its file has it.
     #[serde(default)]
     pub revoked_token_digests: BTreeSet<String>,
+    /// The certificates of removed gateways, which the next `rotate-token verify` revokes.
+    #[serde(default)]
+    pub removed_certificate_digests: BTreeSet<String>,
 }
 
 /// Addresses that an operator has set. The greater of two values is the later one.
@@ -55,6 +58,7 @@ impl DirectoryRecord {
     pub fn merge(&mut self, other: Self) {
         (self.revoked_certificate_digests).extend(other.revoked_certificate_digests);
         (self.revoked_token_digests).extend(other.revoked_token_digests);
+        (self.removed_certificate_digests).extend(other.removed_certificate_digests);
         self.public_address = other.public_address.max(self.public_address.clone());
         self.notifier_address = other.notifier_address.max(self.notifier_address.clone());
         self.tuning = other.tuning.max(self.tuning);

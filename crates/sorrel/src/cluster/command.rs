@@ -265,7 +265,7 @@ async fn add_notifier(arguments: AddNotifierArguments) -> Result<()> {
     layout.create_notifier(&endpoint, &arguments.push_origins)?;
     let setting = &mut layout.summary.record.notifier_address;
     *setting = build_next_setting(setting, &[endpoint.address])?;
-    layout.publish_addresses().await?;
+    layout.publish_change().await?;
     print_note(
         "add the keys of APNs and FCM to notifier/config.toml, copy the directory to its machine, and \
          run `sorrel notifier --config notifier/config.toml` there. Then copy each \
@@ -277,6 +277,7 @@ async fn add_notifier(arguments: AddNotifierArguments) -> Result<()> {
 async fn remove_gateways(arguments: RemoveGatewayArguments) -> Result<()> {
     let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
     gateways::remove_gateways(&mut layout, &arguments.gateway_ids.into_iter().collect())?;
+    layout.publish_change().await?;
     print_note(
         "removed: stop the gateways, and delete their directories here and on their machines. Copy \
          the other gateway-N/config.toml out before their next restart",
@@ -294,7 +295,7 @@ async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
         build_next_setting(&record.public_address, &arguments.addresses)?;
     layout.summary.url.gateways = arguments.addresses;
     layout.summary.has_public_address = true;
-    layout.publish_addresses().await?;
+    layout.publish_change().await?;
     // Its URL may have a revoked token.
     if let Err(error) = check_other_changes(&layout, &status).await {
         print_note(format_args!(

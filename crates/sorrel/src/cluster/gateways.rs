@@ -45,7 +45,7 @@ pub(super) fn remove_gateways(layout: &mut Layout, gateway_ids: &BTreeSet<u32>) 
         match Credentials::load(&layout.get_process_directory(id).join(TLS_FILE_NAME)) {
             Ok(credentials) => {
                 let digest = credentials.compute_certificate_digest();
-                layout.summary.removed_certificate_digests.insert(digest);
+                (layout.summary.record.removed_certificate_digests).insert(digest);
             }
             Err(error) => print_note(format_args!(
                 "warning: the certificate of {id} cannot be revoked, so erase its machine: {error}"

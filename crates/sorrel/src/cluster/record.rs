@@ -35,7 +35,7 @@ impl Layout {
     }
 
     /// Like [`Self::publish_record`], for a change that only a later restore needs.
-    pub async fn publish_addresses(&self) -> Result<()> {
+    pub async fn publish_change(&self) -> Result<()> {
         let node_ids = self.publish_record().await?;
         if !node_ids.is_empty() {
             print_note(format_args!(
@@ -59,6 +59,7 @@ impl Layout {
     pub async fn revoke_credentials(&mut self) -> Result<()> {
         let record = &mut self.summary.record;
         (record.revoked_certificate_digests).append(&mut self.summary.removed_certificate_digests);
+        (record.revoked_certificate_digests).extend(record.removed_certificate_digests.clone());
         (record.revoked_token_digests).extend(self.summary.revoked_token_digests.iter().cloned());
         if record.revoked_certificate_digests.is_empty() && record.revoked_token_digests.is_empty()
         {
@@ -121,7 +122,8 @@ impl Layout {
         {
             Some("it lacks the revocation of an access token".to_owned())
         } else {
-            (record.revoked_certificate_digests != own_record.revoked_certificate_digests)
+            (record.revoked_certificate_digests != own_record.revoked_certificate_digests
+                || record.removed_certificate_digests != own_record.removed_certificate_digests)
                 .then(|| "it lacks the removal of a gateway".to_owned())
         }
     }

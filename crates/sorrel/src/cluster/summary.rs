@@ -33,7 +33,7 @@ pub(super) struct Summary {
     /// The newest relay key at the last `rotate-root start`. No `rotate-key` may end with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exposed_key_epoch: Option<u32>,
-    /// The certificates of removed gateways, until `rotate-token verify` revokes them.
+    /// The certificates of gateways that 0.4.0 has removed, until `rotate-token verify` revokes them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_certificate_digests: BTreeSet<String>,
     #[serde(default)]

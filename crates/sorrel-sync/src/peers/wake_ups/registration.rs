@@ -35,7 +35,8 @@ pub enum PushState {
 #[derive(Default)]
 pub(crate) struct Registration {
     stored: Cached<StoredRegistration>,
-    /// This ID has got its first ticket or has removed its endpoint, and no ticket has been published since.
+    /// This ID has got its first ticket of a notifier key or has removed its endpoint, and no ticket has been
+    /// published since.
     is_publication_due: Cached<bool>,
     /// Boxed, because most devices never have one.
     call: Option<Box<(Call, Step)>>,
@@ -112,7 +113,7 @@ impl Registration {
         self.call.is_some() && !self.backoff.has_failed() || self.is_publishing()
     }
 
-    /// Publishes the current ticket for restored peers, if it is the first or succeeds an obsolete or revoked one.
+    /// Publishes the current ticket for restored peers, if it is the first of its key or succeeds an obsolete or revoked one.
     pub fn publish_ticket(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         let Some(ticket) = self.find_successor_ticket() else {
             self.publication = None;
@@ -245,7 +246,9 @@ impl Registration {
             ) => {
                 let previous = self.stored.active.as_ref();
                 let is_exposed = previous.is_some_and(|old| old.id == Some(id) && old.is_exposed);
-                if previous.is_none_or(|old| old.id.is_none()) {
+                if previous
+                    .is_none_or(|old| old.id.is_none() || old.ticket.notifier_key != notifier_key)
+                {
                     *self.is_publication_due = true;
                 }
                 self.stored.requested = None;
