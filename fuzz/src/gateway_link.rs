@@ -145,8 +145,8 @@ pub fn run_input(input: &[u8]) {
         send_body(round / 2, UpstreamBody::Unsubscribe);
     }
     assert_eq!(
-        relay.handle_frame(GatewayLinkFrame::Ping),
-        [NodeLinkFrame::Pong]
+        relay.handle_frame(GatewayLinkFrame::Ping).last(),
+        Some(&NodeLinkFrame::Pong)
     );
 }
 

@@ -21,9 +21,19 @@ from harness.processes import require_condition, wait_until
 NOTES = create_notes(5)
 
 
+def wait_for_stamps(cluster):
+    """Waits until the only worker of an idle gateway has pinged each node again."""
+
+    def count_pongs():
+        return cluster.get_metric("gateway-0", "ping_duration_seconds_count")
+
+    expected_count = count_pongs() + 2 * len(cluster.nodes)
+    require_condition(lambda: count_pongs() >= expected_count, "the gateway gets no pongs")
+
+
 @contextlib.contextmanager
-def revert_nodes(root, cluster):
-    """Undoes all that the nodes store in the block."""
+def revert_nodes(root, cluster, is_gateway_restarted=True):
+    """Undoes all that the nodes store in the block. A restarted gateway has no stamps."""
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     # Hard links keep the inodes of the files that a node deletes or replaces.
     for name in cluster.nodes:
@@ -32,6 +42,10 @@ def revert_nodes(root, cluster):
     cluster.start_processes(*cluster.nodes)
     cluster.wait_until_healthy()
     yield
+    if is_gateway_restarted:
+        cluster.stop_processes(*cluster.gateways)
+    else:
+        wait_for_stamps(cluster)
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     for path in os.scandir("/dev/shm"):
         os.unlink(path)
@@ -43,17 +57,18 @@ def revert_nodes(root, cluster):
             root / "inodes" / name, directory, copy_function=os.link, dirs_exist_ok=True
         )
         shutil.copytree(root / "contents" / name, directory, dirs_exist_ok=True)
-    cluster.start_processes(*cluster.nodes)
+    cluster.start_processes(*cluster.nodes, *cluster.gateways * is_gateway_restarted)
     cluster.wait_until_healthy()
 
 
-def lose_sent_blobs(root, has_trigger):
+def lose_sent_blobs(root, has_trigger, is_gateway_restarted=True):
     """Returns a sender of `NOTES` and its recipient. The control takes the snapshot after the send."""
     cluster = Cluster(root, options=["--shards", 4])
+    cluster.set_option(cluster.gateways, "worker_threads", 1)
     phone, laptop = create_group(cluster.start_all(), "phone laptop")
     if not has_trigger:
         phone.send_blobs(NOTES)
-    with revert_nodes(root, cluster):
+    with revert_nodes(root, cluster, is_gateway_restarted):
         if has_trigger:
             phone.send_blobs(NOTES)
     return phone, laptop
@@ -69,8 +84,15 @@ def test_sender_repeats_its_uploads_when_it_connects(root, has_trigger):
         assert wait_until(lambda: decode_blobs(laptop.receive_inbox(5)[1]) == NOTES, 180)
 
 
-@pytest.mark.known_issue("33.4")
 def test_recipient_that_connects_before_the_sender_is_not_falsely_synced(root, has_trigger):
+    """Bug 33.4. The gateway keeps running."""
+    _, laptop = lose_sent_blobs(root, has_trigger, is_gateway_restarted=False)
+
+    assert_complete_or_told(laptop, NOTES)
+
+
+@pytest.mark.known_issue("33.4")
+def test_first_recipient_is_not_falsely_synced_after_all_gateways_restart(root, has_trigger):
     _, laptop = lose_sent_blobs(root, has_trigger)
 
     assert_complete_or_told(laptop, NOTES)

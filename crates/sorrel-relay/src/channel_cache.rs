@@ -12,6 +12,7 @@ use sorrel_wire::frame::Failure;
 use sorrel_wire::relay_key::RelayPrivateKey;
 
 use crate::ShardKey;
+use crate::stamp_key::StampKey;
 
 const POISONED: &str = "a thread panicked while it held the channel cache";
 
@@ -25,6 +26,7 @@ const MAX_GENERATION_CAPACITY: usize = 3584;
 pub struct ChannelCache {
     relay_keys: BTreeMap<u32, RelayPrivateKey>,
     pub(crate) shard_key: ShardKey,
+    pub(crate) stamp_key: StampKey,
     generation_capacity: usize,
     /// Selects the segment of a channel.
     hasher: RandomState,
@@ -56,6 +58,7 @@ impl ChannelCache {
             relay_keys: relay_keys
                 .map(|key| (key.get_public_key().key_epoch, key))
                 .collect(),
+            stamp_key: shard_key.derive_stamp_key(),
             shard_key,
             generation_capacity: channel_capacity / 2 / segment_count,
             hasher: RandomState::default(),

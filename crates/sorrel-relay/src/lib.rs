@@ -15,6 +15,7 @@ mod prefetch;
 mod segmented_map;
 mod session;
 mod shard_key;
+mod stamp_key;
 
 pub use channel_cache::ChannelCache;
 pub use config::{

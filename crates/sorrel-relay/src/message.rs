@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use sorrel_store::{
     CellKey, EntryState, LogPosition, MailboxRange, Record, ShardId, ShardPage, Summary,
 };
+use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::{
     MAX_BATCH_CELLS, MAX_BATCH_IDS, MAX_READER_TOKENS, RefusalReason, TokenUpdate,
 };
@@ -76,6 +77,8 @@ pub enum PeerMessage {
     /// Answers the `RequestCheck` with this ID. It follows every answer that its sender has given to these
     /// requests.
     LostRequests(RequestId, Vec<RequestId>),
+    /// A stamp of the receiver, which a gateway has kept.
+    Stamp(Box<PositionStamp>),
 }
 
 /// See [`PeerMessage::RequestCheck`].
@@ -207,6 +210,17 @@ pub struct DiskHistory {
     pub boot_id: u64,
     /// A durable log position.
     pub position: LogPosition,
+}
+
+/// A node's disk history, which gateways keep in sealed form.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionStamp {
+    /// The node that it describes.
+    pub node_id: NodeId,
+    /// That of the node's map. In another, the same incarnation names another disk.
+    pub map_history: Option<History>,
+    /// As in the node's heartbeats.
+    pub disk_history: DiskHistory,
 }
 
 /// The start of one process on a disk.
@@ -538,7 +552,7 @@ impl PeerMessage {
     pub fn is_control(&self) -> bool {
         match self {
             Self::Heartbeat(_) | Self::Map(..) | Self::MapRequest | Self::History(_) => true,
-            Self::Probe(_) | Self::Echo(..) => true,
+            Self::Probe(_) | Self::Echo(..) | Self::Stamp(_) => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

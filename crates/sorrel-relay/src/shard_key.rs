@@ -3,6 +3,8 @@
 use sorrel_wire::MailboxId;
 use sorrel_wire::keys::derive_bytes;
 
+use crate::stamp_key::StampKey;
+
 /// Maps the ID that a device derives to the ID under which the nodes store that mailbox or slot.
 ///
 /// The leading bits of the stored ID select the shard. A client that could compute it could create
@@ -14,6 +16,10 @@ impl ShardKey {
     /// Derives the key from the secret that all nodes of a cluster share.
     pub fn from_cluster_secret(cluster_secret: &[u8; 32]) -> Self {
         Self(derive_bytes("shard key", &[cluster_secret]))
+    }
+
+    pub(crate) fn derive_stamp_key(&self) -> StampKey {
+        StampKey::new(&derive_bytes("stamp key", &[&self.0]))
     }
 
     /// Derives the ID under which the nodes store `mailbox_id`.

@@ -53,10 +53,16 @@ impl Sealer {
         nonce
     }
 
-    fn derive_nonce(&mut self, associated_data: &[u8], plaintext: &[u8]) -> Nonce {
+    /// Returns random bytes. They repeat after a snapshot, so by themselves they suit only a `SivKey`.
+    pub fn draw_nonce(&mut self) -> Nonce {
         // `random` would draw a word for each byte.
         let mut random_bytes = Nonce::default();
         self.rng.fill(&mut random_bytes);
+        random_bytes
+    }
+
+    fn derive_nonce(&mut self, associated_data: &[u8], plaintext: &[u8]) -> Nonce {
+        let random_bytes = self.draw_nonce();
         if plaintext.len() <= MAX_HASHED_BYTES {
             return derive_nonce(random_bytes, associated_data, plaintext);
         }

@@ -88,6 +88,7 @@ impl PartitionHarness {
         };
         for frame in messages.iter().flat_map(|message| decode_frames(message)) {
             let answer = match frame.unwrap() {
+                GatewayLinkFrame::Stamp(_) => None,
                 GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
                 GatewayLinkFrame::Forward(UpstreamFrame {
                     tag,

@@ -146,6 +146,7 @@ impl VirtualRouter {
                 let read_until = &mut self.read_until[index];
                 *read_until = self.now.max(*read_until);
                 let (delay, answer) = match frame.unwrap() {
+                    GatewayLinkFrame::Stamp(_) => continue,
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
                     GatewayLinkFrame::Forward(UpstreamFrame {
                         tag,

@@ -90,7 +90,7 @@ pub fn handle_heartbeat(
     if needs_answer {
         context.send_heartbeat(node_id);
     }
-    if context.is_contradicted_by(heartbeat) {
+    if (heartbeat.observed_history).is_some_and(|observed| context.is_contradicted_by(observed)) {
         return Ok(HeartbeatOutcome::LostData);
     }
     // A newer map may have an incarnation, holders or witnesses that this disk has forgotten.

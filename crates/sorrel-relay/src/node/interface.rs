@@ -12,7 +12,7 @@ use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
 
 use super::timings::{RecentLatencies, WriteTimings};
 use crate::map::{ClusterMap, Incarnation, MapChange, MapVersion};
-use crate::message::{DiskHistory, MailboxWrite, PeerMessage, SpaceLevel};
+use crate::message::{DiskHistory, MailboxWrite, PeerMessage, PositionStamp, SpaceLevel};
 
 /// The parameters of a node.
 #[derive(Debug, Clone, Copy)]
@@ -167,6 +167,8 @@ pub enum GatewayRequest {
     Ping,
     /// Opens an [ordered subscription](sorrel_wire::ReadAuthorization::OrderedProof).
     SubscribeInOrder(Tag, MailboxSubscription, ReadPosition),
+    /// The last [`GatewayEvent::Stamp`] of any node.
+    Stamp(Box<PositionStamp>),
 }
 
 impl GatewayRequest {
@@ -219,6 +221,8 @@ pub enum GatewayEvent {
     Pong,
     /// The node is behind with its peer links, so others answer sooner.
     Lagging,
+    /// For the gateway to keep. It precedes a `Pong`.
+    Stamp(Box<PositionStamp>),
 }
 
 /// Aggregates that describe a node.

@@ -555,7 +555,7 @@ impl Cluster {
             GatewayEvent::Response(tag, _)
             | GatewayEvent::Failure(tag, _)
             | GatewayEvent::Redirect(tag, _) => tag,
-            GatewayEvent::Pong => return,
+            GatewayEvent::Pong | GatewayEvent::Stamp(_) => return,
             GatewayEvent::Lagging => return self.lagging.extend([index]),
         };
         self.events.entry(*tag).or_default().push(event);

@@ -68,8 +68,8 @@ pub struct ClusterOptions {
     pub repair_cells_per_s: u64,
     /// Least lifetime of a tombstone.
     pub tombstone_retention: Duration,
-    /// Heartbeats carry no log positions, so no peer exposes a rollback, and the start rule alone must
-    /// make it safe.
+    /// Heartbeats carry no log positions and gateways get no stamps, so nothing exposes a rollback, and the
+    /// start rule alone must make it safe.
     pub hides_log_positions: bool,
     /// A deliberate defect of the start rule, which the checks must report.
     pub start_defect: Option<StartDefect>,

@@ -8,7 +8,9 @@ use rand::RngExt;
 use sorrel_net::link::FrameBuffer;
 use sorrel_relay::map::{ClusterMap, MapChange};
 use sorrel_relay::message::{DiskHistory, PeerMessage};
-use sorrel_relay::{Action, ChannelCache, GatewayId, GatewaySession, Input, Node, SessionOutput};
+use sorrel_relay::{
+    Action, ChannelCache, GatewayEvent, GatewayId, GatewaySession, Input, Node, SessionOutput,
+};
 use sorrel_store::{Environment, StorageKey, StoreError, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::codec;
@@ -215,6 +217,8 @@ impl Process {
     ) -> Result<(), StoreError> {
         while let Some(action) = self.node.poll_action() {
             match action {
+                Action::Gateway(_, GatewayEvent::Stamp(_)) if world.options.hides_log_positions => {
+                }
                 Action::Gateway(gateway_id, event) => {
                     let mut sessions = self.sessions.iter();
                     if let Some((&gateway, _)) = sessions.find(|(_, (id, _))| *id == gateway_id) {

@@ -13,6 +13,7 @@ mod repair;
 mod restarts;
 mod schedules;
 mod slow_nodes;
+mod stamps;
 mod start_rule;
 
 use sorrel_simulator::relay::{Cluster, ClusterOptions, MailboxIndex, Violation};

@@ -353,22 +353,6 @@ fn suspended_coordinator_counts_no_vote_from_before_a_restore() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue 33.3")]
-fn return_to_a_snapshot_with_memory_hides_no_write() {
-    let mut scenario = Scenario::start(1, None).unwrap();
-    scenario.cluster.kill_node(C);
-    scenario.cluster.run_for(6 * SECOND).unwrap();
-    let snapshot = scenario.cluster.take_memory_snapshot(B).unwrap();
-    scenario.store_without(C).unwrap();
-    scenario.cluster.kill_node(A);
-    scenario.cluster.start_node(C);
-
-    scenario.cluster.restore_memory_snapshot(B, snapshot);
-
-    scenario.read_everywhere().expect("known issue 33.3");
-}
-
 /// Of three nodes, an unproven start would wait for the dead one.
 #[test]
 fn paused_or_isolated_node_votes_again_beside_a_dead_one() -> TestResult {

@@ -360,16 +360,13 @@ impl Context {
         Ok(())
     }
 
-    /// Returns whether `heartbeat` proves that this node's disk has lost durable writes.
-    pub fn is_contradicted_by(&self, heartbeat: &Heartbeat) -> bool {
+    /// Returns whether `observed` proves that this node's disk has lost durable writes.
+    pub fn is_contradicted_by(&self, observed: DiskHistory) -> bool {
         let own = self.identity.get_history(self.durable_position);
-        heartbeat.observed_history.is_some_and(|observed| {
-            // A snapshot with the process's memory continues under the same `boot_id`.
-            let is_own_process =
-                (observed.incarnation, observed.boot_id) == (own.incarnation, own.boot_id);
-            self.identity.is_behind(observed)
-                || (is_own_process && observed.position > own.position)
-        })
+        // A snapshot with the process's memory continues under the same `boot_id`.
+        let is_own_process =
+            (observed.incarnation, observed.boot_id) == (own.incarnation, own.boot_id);
+        self.identity.is_behind(observed) || (is_own_process && observed.position > own.position)
     }
 
     /// Returns whether the map has this disk's incarnation.

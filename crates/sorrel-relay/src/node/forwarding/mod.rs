@@ -71,7 +71,9 @@ impl Forwarder {
             GatewayRequest::Unsubscribe(tag) => {
                 (!self.cancel_subscription(context, (gateway_id, tag))).then_some(request)
             }
-            GatewayRequest::PushesSent(_) | GatewayRequest::Ping => Some(request),
+            GatewayRequest::PushesSent(_) | GatewayRequest::Ping | GatewayRequest::Stamp(_) => {
+                Some(request)
+            }
         }
     }
 
@@ -121,7 +123,7 @@ impl Forwarder {
                 }
                 None => {}
             },
-            GatewayEvent::Pong | GatewayEvent::Lagging => {}
+            GatewayEvent::Pong | GatewayEvent::Lagging | GatewayEvent::Stamp(_) => {}
         }
     }
 

@@ -234,7 +234,7 @@ impl GatewayProcess {
                     decoder.end_exchange((node_id, tag), Failure::Unavailable),
                 )
             }
-            NodeLinkFrame::Pong | NodeLinkFrame::Lagging => return,
+            NodeLinkFrame::Pong | NodeLinkFrame::Lagging | NodeLinkFrame::Stamp(_) => return,
         };
         outputs.extend(observation.map(|value| GatewayOutput::Link(node_id, tag, value)));
     }
