@@ -25,6 +25,3 @@ Real processes at 300 and 650 sends/s had 289 and 770 ms with the slow node, and
 Gateways now [compare their coordinators' answers](../decisions/zone-outage.md#a-node-that-becomes-slow), which lowers the first p99 to between 72 and 184 ms.
 
 **Test.** `node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one` in the relay simulator. `first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one` is the expected failure: 72 to 190 ms against 37.
-
-Concurrent uploads of 4 MiB [still finish together](bug-32.10-concurrent-uploads-finish-together.md): of 25, the first after 2.1 s and the others after 3.9 to 4.2 s. A write gets its position when it is queued, and such an upload is queued
-almost whole before it becomes the oldest. Choosing the write when it leaves the queue would fix that, and was not built. `concurrent_uploads_of_4_mib_finish_one_after_another` is the expected failure.

@@ -43,14 +43,21 @@ impl FairQueue {
         finish
     }
 
-    pub fn pop_write(&mut self, allows_bulk: bool) -> Option<Tag> {
-        let sets = self.entries[..=usize::from(allows_bulk)].iter_mut();
-        let entries = sets
-            .filter(|set| !set.is_empty())
-            .min_by_key(|set| set.first().copied())?;
-        let (finish, tag) = entries.pop_first()?;
+    /// Returns the latest finish time of a connection with `open_bytes`. Only one whose writes have left
+    /// out of turn is beyond it.
+    pub fn bound_finish(&self, open_bytes: usize) -> VirtualTime {
+        VirtualTime(self.now.0 + open_bytes as u64)
+    }
+
+    /// Returns the next write and its finish time.
+    pub fn find_next_write(&self, allows_bulk: bool) -> Option<(VirtualTime, Tag)> {
+        let sets = self.entries[..=usize::from(allows_bulk)].iter();
+        sets.filter_map(|set| set.first().copied()).min()
+    }
+
+    /// Records that the result of [`Self::find_next_write`] leaves.
+    pub fn advance_time(&mut self, finish: VirtualTime) {
         self.now = self.now.max(finish);
-        Some(tag)
     }
 
     pub fn remove_write(&mut self, tag: Tag, is_bulk: bool, finish: VirtualTime) {
@@ -69,7 +76,12 @@ mod tests {
     }
 
     fn pop_tags(queue: &mut FairQueue, tag_count: usize) -> Vec<u64> {
-        let tags = std::iter::from_fn(|| queue.pop_write(true));
+        let tags = std::iter::from_fn(|| {
+            let (finish, tag) = queue.find_next_write(true)?;
+            queue.advance_time(finish);
+            queue.remove_write(tag, tag.0 % 2 == 0, finish);
+            Some(tag)
+        });
         tags.take(tag_count).map(|tag| tag.0).collect()
     }
 

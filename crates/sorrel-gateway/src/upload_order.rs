@@ -1,63 +1,96 @@
 //! Makes concurrent uploads finish one after another. With equal shares, none would before the end.
 //!
-//! The oldest upload gets as much of the [fair queue](crate::fair_queue) as all others together. So each
-//! of those keeps half of its share, and a sender that never stops starves nobody.
+//! For each byte of a bulk write that the [fair queue](crate::fair_queue) selects, a byte of the oldest
+//! waiting upload leaves out of turn. So each other upload keeps half of its share, and a sender that never
+//! stops starves nobody.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
+
+use sorrel_wire::frame::Tag;
 
 use crate::router::ConnectionId;
 
-/// An upload has ended once its connection has queued no bulk write for one to two of these.
+/// An upload has ended once its connection has sent no bulk write for one to two of these.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this time as the oldest, an upload counts as a new one.
 const MAX_TURN_DURATION: Duration = Duration::from_secs(30);
 
+/// Orders the queued bulk writes by the start of their uploads, and then by their arrival.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct UploadPosition {
+    upload_index: u64,
+    write_index: u64,
+}
+
 pub(crate) struct UploadOrder {
-    /// Oldest first.
-    connection_ids: VecDeque<ConnectionId>,
-    last_write_times: BTreeMap<ConnectionId, Instant>,
-    turn_started_at: Instant,
+    /// The index of each connection's upload, and the time of its last write.
+    uploads: BTreeMap<ConnectionId, (u64, Instant)>,
+    queued_writes: BTreeMap<UploadPosition, Tag>,
+    last_write_index: u64,
+    /// The bytes that may leave out of turn.
+    credit_bytes: isize,
+    /// The index of the oldest upload, and when it became that.
+    turn: Option<(u64, Instant)>,
     expired_at: Instant,
 }
 
 impl UploadOrder {
     pub fn new(now: Instant) -> Self {
         Self {
-            connection_ids: VecDeque::new(),
-            last_write_times: BTreeMap::new(),
-            turn_started_at: now,
+            uploads: BTreeMap::new(),
+            queued_writes: BTreeMap::new(),
+            last_write_index: 0,
+            credit_bytes: 0,
+            turn: None,
             expired_at: now,
         }
     }
 
-    /// Records that connection `id` queues a bulk write, and returns the bytes that it counts for.
-    pub fn charge_write(&mut self, id: ConnectionId, write_bytes: usize, now: Instant) -> usize {
-        let previous_id = self.connection_ids.front().copied();
+    /// Records a bulk write of connection `id`, whether or not it has to wait.
+    pub fn record_write(&mut self, id: ConnectionId, now: Instant) -> UploadPosition {
         if now - self.expired_at >= IDLE_INTERVAL {
             self.expire_uploads(now);
         }
-        if self.last_write_times.insert(id, now).is_none() {
-            self.connection_ids.push_back(id);
+        self.last_write_index += 1;
+        let write_index = self.last_write_index;
+        let upload = self.uploads.entry(id).or_insert((write_index, now));
+        upload.1 = now;
+        UploadPosition {
+            upload_index: upload.0,
+            write_index,
         }
-        if previous_id != Some(self.connection_ids[0]) {
-            self.turn_started_at = now;
-        }
-        match self.connection_ids[0] == id {
-            true => write_bytes.div_ceil((self.connection_ids.len() - 1).max(1)),
-            false => write_bytes,
-        }
+    }
+
+    pub fn add_write(&mut self, position: UploadPosition, tag: Tag) {
+        self.queued_writes.insert(position, tag);
+    }
+
+    pub fn remove_write(&mut self, position: UploadPosition) {
+        self.queued_writes.remove(&position);
+    }
+
+    /// Returns the write that leaves instead of the fair queue's next bulk write, if one is due.
+    pub fn find_preferred_write(&self) -> Option<Tag> {
+        let tag = self.queued_writes.values().next();
+        tag.filter(|_| self.credit_bytes > 0).copied()
+    }
+
+    /// Records that a bulk write leaves the queue.
+    pub fn record_dispatch(&mut self, write_bytes: usize, is_preferred: bool) {
+        self.credit_bytes += write_bytes as isize * if is_preferred { -1 } else { 1 };
     }
 
     fn expire_uploads(&mut self, now: Instant) {
         self.expired_at = now;
-        if now - self.turn_started_at >= MAX_TURN_DURATION
-            && let Some(id) = self.connection_ids.front()
-        {
-            self.last_write_times.remove(id);
+        let ended_turn = (self.turn).filter(|(_, since)| now - *since >= MAX_TURN_DURATION);
+        self.uploads.retain(|_, (index, last_write_at)| {
+            now - *last_write_at < IDLE_INTERVAL && ended_turn.is_none_or(|turn| turn.0 != *index)
+        });
+        let oldest_index = self.uploads.values().map(|upload| upload.0).min();
+        if oldest_index != self.turn.map(|turn| turn.0) {
+            self.turn = oldest_index.map(|index| (index, now));
         }
-        (self.last_write_times).retain(|_, time| now - *time < IDLE_INTERVAL);
-        (self.connection_ids).retain(|id| self.last_write_times.contains_key(id));
     }
 }

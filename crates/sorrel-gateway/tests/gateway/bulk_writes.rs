@@ -120,9 +120,8 @@ async fn concurrent_uploads_finish_one_after_another_without_a_failed_write() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 32.10")]
 async fn concurrent_uploads_of_4_mib_finish_one_after_another() {
     let durations = run_concurrent_uploads(64).await;
 
-    assert!(durations[9] < durations[24] * 5 / 6, "known issue 32.10");
+    assert!(durations[9] < durations[24] * 5 / 6, "{durations:?}");
 }
