@@ -41,7 +41,7 @@ The narrowed rules accept 310 real groups of `dormant_deletions` and `family_del
 
 | Change | Verdict |
 |---|---|
-| Deadlines of nodes pause while any CPU has a backlog. | Only under the new fault `slow-cpu`, and no safety check or deadline of a client pauses. Without it 1 of 280 seeds fails (75001212, a write without an answer for 10 s), also if only the slow node pauses. **Its cause is not traced.** |
+| Deadlines of nodes pause while any CPU has a backlog. | Only under the new fault `slow-cpu`, and no safety check or deadline of a client pauses. Without it 1 of 280 seeds failed (75001212, a write without an answer for 10 s). That was [85.1](../bugs/bug-85.1-forwarded-write-has-no-deadline.md). **Narrowed** to the node that has the backlog. |
 | `find_possible_move`, `lacks_successor` | Justified by the [zone rule](../../docs/control-plane.md). The first is looser than in 0.4.0 for a full node, whose shards no longer crowd a zone. The second repeats the planner's rule, so it cannot refute it. |
 | `test_rotation_sequences` repeats any failed step. | **Wider than its cause**, a stopped gateway's report. Its six seeds repeated none. The checks for leaked secrets have no retry. |
 | Upgrade tests of 0.1.0 omit `copied_directory`. | Justified by [33.7](../bugs/bug-33.7-old-backups-are-falsely-synced.md), and no blob may be missing. They accept any number of such entries, where the changelog states one. |

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sorrel_relay::map::{PodId, Topology};
-use sorrel_relay::message::{PeerMessage, TunnelMessage};
+use sorrel_relay::message::{Operation, PeerMessage, TunnelMessage};
 use sorrel_relay::{ClusterConfig, GatewayEvent, GatewayRequest};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_CREDIT_CELLS};
@@ -288,4 +288,26 @@ fn links_stay_bounded_when_every_node_writes_to_every_shard() {
     let link_counts = (0..200).map(|index| cluster.get_status(index).peer_link_count);
     // 28 in its pod, up to 2 in each of 6 other pods, and 6 on the ring.
     assert!(link_counts.max().unwrap() <= 28 + 2 * 6 + 6);
+}
+
+/// The peer keeps answering earlier writes, so the tunnel does not end.
+#[test]
+fn write_behind_a_growing_backlog_is_answered_once_within_seven_seconds() {
+    let Pods { mut cluster, .. } = Pods::start();
+    cluster.is_link_delayed = |from, _| from == 0;
+    let mut tags = Vec::new();
+    for _ in 0..2_400 {
+        tags.push(cluster.start_write(0, MAILBOX, Operation::Probe(Vec::new())));
+        cluster.link_delay += SECOND / 200;
+        cluster.run_for(SECOND / 100);
+        if let Some(tag) = tags.iter().rev().nth(700) {
+            assert_eq!(cluster.list_events(*tag).len(), 1, "{tag:?}");
+        }
+    }
+
+    cluster.link_delay = Duration::ZERO;
+    cluster.run_for(20 * SECOND);
+
+    assert!(tags.iter().all(|tag| cluster.list_events(*tag).len() == 1));
+    cluster.store_cells(0, MAILBOX, 0..1);
 }

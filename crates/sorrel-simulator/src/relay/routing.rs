@@ -20,7 +20,7 @@ use super::world::World;
 /// The chance that a gateway asks for the node list in one tick of the cluster.
 const QUERY_PROBABILITY: f64 = 0.25;
 
-/// While the inputs of any node wait longer for its CPU, all count as stalled. A request may pass several.
+/// A node counts as stalled while its inputs wait longer for its CPU.
 const MAX_CPU_BACKLOG: Duration = Duration::from_secs(1);
 
 impl Cluster {
@@ -121,8 +121,6 @@ impl Cluster {
 
     /// Lets the gateways dial and discover nodes, and checks their deadlines.
     pub(super) fn tick_gateways(&mut self) {
-        let has_cpu_backlog = (self.hosts.values())
-            .any(|host| host.measure_cpu_backlog(self.world.get_now()) > MAX_CPU_BACKLOG);
         for route in self.gateways.keys().copied().collect::<Vec<_>>() {
             let address = Address::Gateway(route);
             let reachable_ids: Vec<NodeId> = (self.gateways[&route].process.iter())
@@ -132,13 +130,15 @@ impl Cluster {
                 .filter(|id| self.find_node(*id).is_some())
                 .filter(|id| self.world.network.is_connected(address, Address::Node(*id)))
                 .collect();
+            let now = self.world.get_now();
+            let has_cpu_backlog = |id| self.hosts[&id].measure_cpu_backlog(now) > MAX_CPU_BACKLOG;
             let rng = &mut self.world.rng;
             let is_query_due =
                 matches!(route, Route::Gateway(_)) && rng.random_bool(QUERY_PROBABILITY);
             let queried_id = reachable_ids.iter().filter(|_| is_query_due).choose(rng);
             let map = queried_id.and_then(|id| Some(Arc::clone(self.find_node(*id)?.get_map())));
 
-            let (now, world) = (self.world.get_now(), &mut self.world);
+            let world = &mut self.world;
             let gateway = self.gateways.get_mut(&route).expect("the gateway exists");
             let Some(process) = &mut gateway.process else {
                 continue;
@@ -147,7 +147,7 @@ impl Cluster {
                 process.restart_deadlines(now);
                 continue;
             }
-            let is_reachable = |id| !has_cpu_backlog && reachable_ids.contains(&id);
+            let is_reachable = |id| reachable_ids.contains(&id) && !has_cpu_backlog(id);
             let result = process.check_nodes(now, &mut self.oracle, is_reachable);
             world.unwrap_or_report(result.and(process.check_router(now)));
             // An operator reloads a gateway whose nodes have all left the cluster.

@@ -121,7 +121,7 @@ impl Forwarder {
                     let (gateway_id, tag) = write.requester;
                     context.send_event(gateway_id, GatewayEvent::Redirect(tag, Vec::new()));
                 }
-                None => {}
+                Some(Exchange::ExpiredWrite(_)) | None => {}
             },
             GatewayEvent::Pong | GatewayEvent::Lagging | GatewayEvent::Stamp(_) => {}
         }
@@ -158,6 +158,7 @@ impl Forwarder {
     pub fn check_tunnels(&mut self, context: &mut Context, stall: Duration) {
         let mut findings = Vec::new();
         self.tunnels.retain(|peer_id, tunnel| {
+            tunnel.expire_writes(context);
             let health = tunnel.check_health(context, stall);
             if matches!(health, Health::Suspect | Health::Dead) {
                 findings.push((*peer_id, health));
@@ -193,6 +194,7 @@ impl Forwarder {
     fn fail_exchange(&mut self, context: &mut Context, exchange: Exchange, failure: Failure) {
         match exchange {
             Exchange::Write(write) => self.retry_write(context, write, failure),
+            Exchange::ExpiredWrite(_) => {}
             Exchange::Subscription(id @ (gateway_id, tag)) => {
                 self.subscriptions.remove(&id);
                 context.send_event(gateway_id, GatewayEvent::Failure(tag, failure));

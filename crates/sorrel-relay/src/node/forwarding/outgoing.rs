@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sorrel_wire::frame::{NodeId, Tag};
+use sorrel_wire::frame::{Failure, NodeId, Tag};
 
 use super::writes::ForwardedWrite;
 use crate::message::{PeerMessage, RequestId, TunnelHeader, TunnelMessage};
@@ -28,6 +28,8 @@ const DEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// A first answer that takes longer shows a pause, and not a distance.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
+
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A tunnel that the map does not call for is dropped after this long without an open request.
@@ -43,6 +45,9 @@ pub struct OutgoingTunnel {
     /// By the sequence number of the request, which tells the peer nothing but the order.
     exchanges: BTreeMap<Tag, Exchange>,
     write_bytes: usize,
+    /// No write with a lower tag waits for its answer.
+    first_write_tag: Tag,
+    next_expiry_at: Duration,
     unreported_cell_count: usize,
     /// When the peer last sent an event, or the first of the open writes was sent.
     quiet_since: Duration,
@@ -60,6 +65,8 @@ pub struct OutgoingTunnel {
 pub enum Exchange {
     Write(ForwardedWrite),
     Subscription(SubscriptionId),
+    /// Its requester has an answer. The peer has yet to read it, so these bytes still count.
+    ExpiredWrite(usize),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +87,8 @@ impl OutgoingTunnel {
             received_count: 0,
             exchanges: BTreeMap::new(),
             write_bytes: 0,
+            first_write_tag: Tag(0),
+            next_expiry_at: now,
             unreported_cell_count: 0,
             quiet_since: now,
             pinged_at: None,
@@ -160,23 +169,45 @@ impl OutgoingTunnel {
     pub fn list_writes(&self) -> impl Iterator<Item = (Tag, &ForwardedWrite)> {
         (self.exchanges.iter()).filter_map(|(tag, exchange)| match exchange {
             Exchange::Write(write) => Some((*tag, write)),
-            Exchange::Subscription(_) => None,
+            Exchange::Subscription(_) | Exchange::ExpiredWrite(_) => None,
         })
     }
 
     pub fn list_subscriptions(&self) -> impl Iterator<Item = SubscriptionId> {
         (self.exchanges.values()).filter_map(|exchange| match exchange {
-            Exchange::Write(_) => None,
+            Exchange::Write(_) | Exchange::ExpiredWrite(_) => None,
             Exchange::Subscription(id) => Some(*id),
         })
     }
 
     pub fn remove_exchange(&mut self, tag: Tag) -> Option<Exchange> {
         let exchange = self.exchanges.remove(&tag)?;
-        if let Exchange::Write(write) = &exchange {
-            self.write_bytes -= write.get_bytes();
-        }
+        self.write_bytes -= match &exchange {
+            Exchange::Write(write) => write.get_bytes(),
+            Exchange::ExpiredWrite(write_bytes) => *write_bytes,
+            Exchange::Subscription(_) => 0,
+        };
         Some(exchange)
+    }
+
+    /// Fails the writes that are past their deadline. It visits no subscription that precedes them all.
+    pub fn expire_writes(&mut self, context: &mut Context) {
+        let Some(header) = (self.next_header).filter(|_| context.now >= self.next_expiry_at) else {
+            return;
+        };
+        self.next_expiry_at = context.now + EXPIRY_INTERVAL;
+        let first_tag = std::mem::replace(&mut self.first_write_tag, Tag(header.sequence));
+        for (tag, exchange) in self.exchanges.range_mut(first_tag..) {
+            let Exchange::Write(write) = exchange else {
+                continue;
+            };
+            if write.is_expired(context.now) {
+                write.fail(context, Failure::Unavailable);
+                *exchange = Exchange::ExpiredWrite(write.get_bytes());
+            } else {
+                self.first_write_tag = self.first_write_tag.min(*tag);
+            }
+        }
     }
 
     /// Accounts for an event. Returns false if an earlier one was lost.

@@ -29,7 +29,11 @@ const MAX_ATTEMPT_COUNT: u8 = 6;
 /// a suspicion than a failure.
 const MAX_STALLED_COUNT: u8 = 2;
 
-/// A write in a tunnel. It needs no timer: the peer answers, or the tunnel ends.
+/// A peer with a backlog keeps its tunnel alive with earlier answers, so a write fails after this time. It
+/// covers a retry that starts just before [`WRITE_TIMEOUT`], its coordinator's timeout, and the links.
+const FORWARD_TIMEOUT: Duration = WRITE_TIMEOUT.saturating_mul(3);
+
+/// A write in a tunnel.
 pub struct ForwardedWrite {
     pub requester: (GatewayId, Tag),
     write: MailboxWrite,
@@ -43,11 +47,15 @@ impl ForwardedWrite {
         estimate_bytes(&self.write)
     }
 
+    pub fn is_expired(&self, now: Duration) -> bool {
+        now >= self.started_at + FORWARD_TIMEOUT
+    }
+
     fn get_pod(&self, context: &Context) -> PodId {
         (context.topology).get_shard_pod(context.get_shard(&self.write.mailbox_id))
     }
 
-    fn fail(self, context: &mut Context, failure: Failure) {
+    pub fn fail(&self, context: &mut Context, failure: Failure) {
         let (gateway_id, tag) = self.requester;
         context.counters.failed_writes += u64::from(self.scope == RoutingScope::Anywhere);
         context.send_event(gateway_id, GatewayEvent::Failure(tag, failure));
