@@ -1,6 +1,6 @@
 # 33.4 A restore of all nodes with their position files is not noticed
 
-Fixed for a restore into new files, and otherwise once the sender has connected. Open for a recipient that connects first after a snapshot of the volumes.
+Fixed for a restore into new files, beside a gateway that has kept running, and otherwise once the sender has connected. The remainder is open.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -30,6 +30,34 @@ If no witness has one for it either, it draws a new incarnation, and on a majori
 
 Moving all stopped nodes of a pod at once has the same bytes as their restore, so it now starts a recovery, unless `disks_are_never_restored` is set. A single node has no witness, and is not checked.
 
-**What remains.** A snapshot of a volume, or an overwrite in place, keeps the birth time. A recipient whose last confirmed token precedes the snapshot sees the same mailbox whether or not a blob was sent afterwards. It is `synced` until the sender has connected. A device of another group could tell the nodes, if they gave devices a coarse, authenticated history of their disks. That was not built.
+## Stamps
 
-**Test.** `relay_restores.rs` in the simulator's tests, and `test_reverted_nodes.py`, whose second test is an expected failure. For the nodes, `test_moved_nodes.py`, which also has six moves that must start no recovery.
+A snapshot of a volume, or an overwrite in place, keeps the birth time. But gateways have no volume, and need no restart for a restore. So a node sends its incarnation, process and durable log position with each pong, and a gateway keeps the last such *stamp* of each node.
+It begins every new link with all of them. The receiver passes each to its node, which judges it like a peer's heartbeat.
+
+| Choice | Reason |
+|---|---|
+| Sealed, of one length, and sent with every pong | A gateway that saw which positions change would learn where a write goes. One that could forge a stamp could stall every group. |
+| Every node gets all stamps | With only its own, the nodes would learn at different times, rejoin from each other one by one, and record no loss. |
+| A message of its own, not the heartbeat's observed position | That keeps only the highest position, which the restored node's new process soon passes. |
+| The stamp names the map's history | After an erasure, the same incarnations name other disks. |
+
+**Cost.** 74 bytes and one encryption per pong, and 72 bytes per node and worker in a gateway. Prompt answers replace pings, so a send adds none. Such a restore now starts a recovery on the devices, even if it has lost no cell.
+
+## What remains
+
+Stamps miss a restore if all gateways restart too, if it loses only what followed the last pong (10 s at most), or if every node has drawn a new incarnation since the snapshot, as at a second restore of the same one. The first case has two executions with the same observations.
+All nodes and gateways stop cleanly at time t, and the recipient is offline.
+
+1. They start again. That is a full stop for an upgrade or a power cut, after which the recipient must become `synced`.
+2. Snapshots are taken at t. All start, a sender gets `sent` and goes to sleep, and all stop. The volumes return to t, and everything starts as in 1.
+
+Every file of the relay is the same in both, with its identity. So is any further fact that the relay could store, since the snapshot would include it. The recipient has not connected since t, and clocks show only a longer stop. Only the sender knows more,
+and a sleeping sender looks like one that has sent nothing.
+
+A wait for the sender, or a loss notice after every full stop, is safe. But in 1 it makes each group wait for its dormant members, for months ([31.6](bug-31.6-recovery-waits-for-dormant-members.md)). So the recipient is `synced` until the sender connects and uploads the blobs again. Nothing is lost.
+
+Devices of other groups could carry stamps too, which would end the wrong answer at the first informed connection instead of the sender's. A recipient can still connect before all of them, and a stamp would show a node when its device last connected. That was not built.
+
+**Test.** `relay_restores.rs` in the simulator's tests, `rollback_of_all_nodes_records_a_loss_and_their_power_loss_does_not` in the relay simulator, and `test_reverted_nodes.py`, in which `test_first_recipient_is_not_falsely_synced_after_all_gateways_restart` is the expected failure.
+For copies, `test_moved_nodes.py`, which also has six moves that must start no recovery.
