@@ -24,3 +24,8 @@ or 35 s beside 14 busy loops on one CPU, where no commit followed its predecesso
 Both tests of `recv` failed once more, and passed in 22 s and 69 s with the same programs at a load of 120. Each second without a CPU adds 1.5 s of backlog, and each
 new connection drains the whole mailbox again, because it has no arrival order. One failed run was still advancing, and the other had stopped at 170 blobs, as it does
 during a new drain; neither was traced. These tests and `test_probed_uploads.py` now run at niceness -15 if they may. No limit has changed.
+
+## On two cores beside eight busy loops
+
+On fa92c3b5, `test_recv_ends_once_it_has_the_blobs_that_were_due`, `refuses_device_beyond_limit_until_one_is_removed` and `test_node_of_an_earlier_history_returns_after_the_upgrade` passed 30 of 30 runs each.
+The three ran at once, in about 21, 12 and 56 s, while builds used the same cores. The first ran at its niceness of -15, so the loops slowed it least.
