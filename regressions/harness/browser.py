@@ -10,8 +10,8 @@ from .processes import SETUP_TIMEOUT_S, require, require_condition, run_command
 
 SCRIPT_PATH = Path(__file__).with_name("run_in_browser.mjs")
 
-# Ages a device beyond the minimum duration of its mirror in IndexedDB.
-AGE_DEVICE = """
+# Ends the time in which IndexedDB has a copy of a new device's files.
+END_MIRROR = """
     const request = indexedDB.open("sorrel/notes");
     await new Promise((resolve) => request.addEventListener("success", resolve));
     const store = request.result.transaction("device", "readwrite").objectStore("device");

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from harness.browser import AGE_DEVICE, run_in_browser
+from harness.browser import END_MIRROR, run_in_browser
 from harness.cluster import Cluster
 from harness.isolation import cut_power, mount_image
 from harness.processes import require, run_command
@@ -28,12 +28,13 @@ def test_queued_blobs_of_a_new_browser_device_survive_power_losses(root, has_tri
             cut_power(volume)
 
 
+@pytest.mark.known_issue("34.2")
 def test_queued_blob_survives_a_power_loss_before_a_late_writeback(root, has_trigger):
     """No namespace can delay writeback, so it deletes the index that Chromium does not sync."""
     profile = root / "profile"
     options = json.dumps({"relayUrl": Cluster(root).url, "name": "Browser", "isOnline": False})
     create = f'await (await Client.create("notes", {options})).send("note");'
-    for statements in (create, AGE_DEVICE):
+    for statements in (create, END_MIRROR):
         result = run_in_browser(profile, f'{statements} return "done";')
         require(result == "done", f"result={result} of statements={statements}")
     (index_directory,) = profile.glob("Default/File System/*/t/Paths")

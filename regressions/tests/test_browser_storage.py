@@ -8,7 +8,7 @@ import threading
 
 import pytest
 from harness.browser import (
-    AGE_DEVICE,
+    END_MIRROR,
     run_browser_device,
     run_in_browser,
     start_browser_pair,
@@ -51,7 +51,7 @@ def test_browser_frees_space_after_another_program_has_filled_the_disk(root, has
     mount_volume(volume, "512m")
     profile = volume / "profile"
     _, phone = start_browser_pair(root, profile)
-    run_in_browser(profile, AGE_DEVICE)
+    run_in_browser(profile, END_MIRROR)
     phone.send_blobs([os.urandom(MIB) for _ in range(24)])
     sync_devices([phone])
     require(sync_browser_device(profile, SETUP_TIMEOUT_S) == "synced", "the browser waits")

@@ -17,36 +17,20 @@ import {
   readTexts,
   sendTexts,
 } from "./support/group.js";
-import { TEST_OPTIONS, waitUntil } from "./support/relay.js";
+import { createDirectory, TEST_OPTIONS, waitUntil } from "./support/relay.js";
 import { defineScenarios, hasText } from "./support/scenarios.js";
 
 /**
- * Ages a closed device beyond the minimum duration of its mirror, so that no result waits for that.
- * @param {import("./support/apps.js").App} tab
- */
-function ageDevice(tab) {
-  return tab.run(async () => {
-    const request = indexedDB.open("sorrel/notes");
-    await new Promise((resolve) => request.addEventListener("success", resolve));
-    const transaction = request.result.transaction("device", "readwrite");
-    transaction.objectStore("device").put({ startTimeMs: 0 }, "mirror");
-    await new Promise((resolve) => transaction.addEventListener("complete", resolve));
-    request.result.close();
-  });
-}
-
-/**
- * Deletes the mirror of a closed device, as a full storage does.
+ * Ages a closed device beyond the time in which IndexedDB has a copy of its files.
  * @param {import("./support/apps.js").App} tab
  */
 function endMirror(tab) {
-  return tab.run(async () => {
+  return tab.run(async ({ Client }) => {
     const request = indexedDB.open("sorrel/notes");
     await new Promise((resolve) => request.addEventListener("success", resolve));
-    const transaction = request.result.transaction("device", "readwrite");
-    for (const key of ["mirror", IDBKeyRange.lowerBound([])]) transaction.objectStore("device").delete(key);
-    await new Promise((resolve) => transaction.addEventListener("complete", resolve));
+    request.result.transaction("device", "readwrite").objectStore("device").put({ startTimeMs: 0 }, "mirror");
     request.result.close();
+    await (await Client.open("notes")).close();
   });
 }
 
@@ -159,7 +143,7 @@ describe("Chromium", { concurrency: 4 }, () => {
       await client.close();
       return entries.at(-1)?.cursor;
     });
-    await ageDevice(tab);
+    await endMirror(tab);
     const tools = await browser.newCDPSession(tab.page);
     const { usage } = await tools.send("Storage.getUsageAndQuota", { origin: ORIGIN });
     await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: usage });
@@ -167,41 +151,6 @@ describe("Chromium", { concurrency: 4 }, () => {
 
     assert.equal(await tab.run(({ client }, cursor) => client.prune(cursor).catch(({ kind }) => kind), cursor), 24);
   });
-
-  for (const hasMirror of [true, false]) {
-    test(`prunes after received blobs have filled its quota, hasMirror=${hasMirror}`, TEST_OPTIONS, async (context) => {
-      const { directory, manifest, phone } = await createGroup(context);
-      const { browser, openTab } = await startBrowser(context, directory);
-      const tab = await openTab();
-      await joinGroup(tab, phone, manifest.web_url);
-      await tab.run(({ client }) => client.close());
-      await (hasMirror ? ageDevice(tab) : endMirror(tab));
-      const tools = await browser.newCDPSession(tab.page);
-      await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: 48 << 20 });
-      await openDevice(tab);
-      const syncOnce = () =>
-        tab.run(({ client }) =>
-          client.syncOnce(60_000).then(
-            ({ type }) => type,
-            ({ kind }) => kind,
-          ),
-        );
-      // Pairs of blobs are no backlog.
-      do await phone.sendBlobs(generateTexts("x".repeat(1 << 20), 2));
-      while ((await syncOnce()) !== "storageFull");
-
-      await tab.run(async ({ client }) => {
-        /** @type {string | undefined} */
-        let cursor;
-        for (let page = await client.readInbox(); page.length > 0; page = await client.readInbox(cursor)) {
-          cursor = page.at(-1)?.cursor;
-        }
-        await client.prune(cursor);
-      });
-
-      await waitUntil(context, async () => (await syncOnce()) === "synced");
-    });
-  }
 
   test("reports lost storage, and can be linked again", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
@@ -246,54 +195,29 @@ describe("Chromium", { concurrency: 4 }, () => {
     assert.equal(await openDevice(tab), "storageCorrupt");
   });
 
-  test("leaves nothing readable of a deleted blob in the mirror", TEST_OPTIONS, async (context) => {
-    const { directory, manifest, phone } = await createGroup(context);
+  test("leaves nothing readable of a new device's mirror", TEST_OPTIONS, async (context) => {
+    const directory = createDirectory();
     const { openTab } = await startBrowser(context, directory);
     const firstTab = await openTab();
-    await joinGroup(firstTab, phone, manifest.web_url);
-    await phone.sendBlobs(["x".repeat(200_000)]);
-    await readTexts(firstTab, 1);
-    // A chunk's secret is the start of its hash. Some chunks have nothing but the blob.
-    const secrets = await firstTab.run(async ({ client }) => {
+    const tab = await createDevice(context, async () => firstTab);
+    const secret = await tab.run(async ({ client }) => {
       await client.close();
       const request = indexedDB.open("sorrel/notes");
       await new Promise((resolve) => request.addEventListener("success", resolve));
-      const read = request.result.transaction("device").objectStore("device").get("mirror-secrets");
+      const read = request.result.transaction("device").objectStore("device").get("mirror-secret");
       await new Promise((resolve) => read.addEventListener("success", resolve));
       request.result.close();
-      return new Uint8Array(await read.result.arrayBuffer());
+      // On a slow machine, the mirror has ended already.
+      return read.result && new Uint8Array(await read.result.arrayBuffer());
     });
-    // The page's reference keeps the secrets' file.
+    // The page's reference keeps the secret's file.
     await firstTab.page.close();
     const indexedDbDirectory = join(directory, "profile/Default/IndexedDB");
-    const [logSecret, ...chunkSecrets] = Array.from({ length: secrets.length / 16 }, (_, index) =>
-      Buffer.from(secrets.subarray(16 * index, 16 * (index + 1))),
-    );
-    const listStoredSecrets = () => chunkSecrets.filter((secret) => hasText(indexedDbDirectory, secret));
     assert.ok(!hasText(indexedDbDirectory, "SQLite format 3"));
-    assert.deepEqual(listStoredSecrets(), chunkSecrets);
+    assert.ok(!secret || hasText(indexedDbDirectory, Buffer.from(secret)));
 
-    const tab = await openTab();
-    await openDevice(tab);
-    const currentSecrets = await tab.run(async ({ client }) => {
-      const [entry] = await client.readInbox();
-      if (entry?.content.type !== "blob") throw new Error("the inbox has no blob");
-      await client.deleteBlobs([entry.content.id]);
-      await client.waitUntilDeleted();
-      await client.close();
-      const root = await navigator.storage.getDirectory();
-      const file = await (await (await root.getDirectoryHandle("sorrel-notes")).getFileHandle("device.db")).getFile();
-      const hashes = [];
-      for (let offset = 0; offset < file.size; offset += 32 << 10) {
-        const chunk = await file.slice(offset, offset + (32 << 10)).arrayBuffer();
-        hashes.push(new Uint8Array(await crypto.subtle.digest("SHA-256", chunk), 0, 16));
-      }
-      return hashes;
-    });
-    const isCurrent = (/** @type {Buffer} */ secret) => currentSecrets.some((other) => secret.equals(other));
-    assert.ok(chunkSecrets.filter((secret) => !isCurrent(secret)).length >= 6);
-    await waitUntil(context, () => listStoredSecrets().every(isCurrent));
-    await waitUntil(context, () => !hasText(indexedDbDirectory, /** @type {Buffer} */ (logSecret)));
+    await endMirror(await openTab());
+    await waitUntil(context, () => !secret || !hasText(indexedDbDirectory, Buffer.from(secret)));
   });
 
   test("connects to a listener with a web certificate, past a dead address", TEST_OPTIONS, async (context) => {

@@ -1,39 +1,22 @@
 /**
- * A copy of a device's files in IndexedDB.
+ * A copy of a new device's files in IndexedDB.
  *
  * A flush covers a file's bytes. Chromium never syncs its index of the files, so a power loss deletes a new one
- * until the operating system has written that index by itself, which no page can observe. A strict transaction of
- * IndexedDB is durable at once, so a result waits for its commit to be mirrored.
+ * until the operating system has written that index by itself. Linux does after up to 40 s. A strict
+ * transaction of IndexedDB is durable at once, so until then a result waits for its commit to be mirrored.
  *
- * The mirror ends only on a full storage, where the device could otherwise neither commit nor free space.
+ * IndexedDB keeps deleted values in its own files, but stores a `Blob` as a file that it deletes. So the chunks,
+ * which have blobs and keys that the database later erases, are encrypted with a key in a `Blob`.
  */
 
-import { type DeviceFile, FILE_NAMES } from "../host.js";
+import type { DeviceFile } from "../host.js";
 import { listKeys, readValue, updateStore } from "./key_store.js";
-import {
-  buildTable,
-  type ChunkDigest,
-  computeDigest,
-  generateSecret,
-  openChunk,
-  type SealedChunk,
-  sealChunk,
-  splitTable,
-} from "./mirror_keys.js";
 
-/** By default, Linux writes the index within 40 s. */
-const MIN_DURATION_MS = 60_000;
-/** Chromium would store a value of over 64 KiB as a file, with a sync of its own. */
-const CHUNK_BYTES = 32 << 10;
-/** The chunks that an opening hashes at once. */
-const BATCH_CHUNK_COUNT = 128;
-
-const [DATABASE_NAME, ...LOG_NAMES] = FILE_NAMES as [string, ...string[]];
+const MIRROR_DURATION_MS = 60_000;
+const CHUNK_BYTES = 64 << 10;
 
 const STATE_KEY = "mirror";
-/** A `Blob` with the logs' secret, and then those of the database's chunks. */
-const SECRETS_KEY = "mirror-secrets";
-const FINGERPRINTS_KEY = "mirror-fingerprints";
+const SECRET_KEY = "mirror-secret";
 /** A chunk's key is its file's name and its index. Arrays follow all other keys. */
 const getChunkRange = () => IDBKeyRange.lowerBound([]);
 
@@ -44,19 +27,22 @@ interface MirrorState {
   isRestoring: boolean;
 }
 
+interface SealedChunk {
+  nonce: Uint8Array<ArrayBuffer>;
+  ciphertext: ArrayBuffer;
+}
+
 export class Mirror {
   readonly #keyStore: IDBDatabase;
   readonly #files = new Map<string, DeviceFile>();
   /** By file name. */
   readonly #changedChunks = new Map<string, Set<number>>();
-  /** Of the database, by chunk index. A chunk that was never written may have none. */
-  readonly #digests: (ChunkDigest | undefined)[] = [];
   #state: MirrorState | undefined;
-  /** Without it, the next copy replaces the logs and their secret. */
-  #logSecret: Uint8Array<ArrayBuffer> | undefined;
+  /** The first copy replaces the secret and all chunks, which may be older than the files, as after a kill. */
+  #chunkKey: CryptoKey | undefined;
   #hasFlushed = false;
   #update: Promise<void> = Promise.resolve();
-  #end: Promise<void> | undefined;
+  #end: Promise<void> = Promise.resolve();
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   private constructor(keyStore: IDBDatabase, state: MirrorState | undefined) {
@@ -78,24 +64,11 @@ export class Mirror {
       ...file,
       write: (buffer, offset) => {
         this.#markChunks(name, offset, offset + buffer.length);
-        let byteCount = 0;
-        try {
-          byteCount = file.write(buffer, offset);
-          return byteCount;
-        } finally {
-          if (byteCount !== buffer.length) void this.#endMirror();
-        }
+        return file.write(buffer, offset);
       },
       truncate: (sizeBytes) => {
-        const previousBytes = this.#state ? file.getSize() : sizeBytes;
+        if (this.#state) this.#markChunks(name, sizeBytes, file.getSize());
         file.truncate(sizeBytes);
-        // An extension only allocates space.
-        if (sizeBytes >= previousBytes) return;
-        this.#markChunks(name, sizeBytes, previousBytes);
-        if (name === DATABASE_NAME) return;
-        // It completes an erasure, for which no result may wait.
-        [this.#logSecret, this.#hasFlushed] = [undefined, true];
-        queueMicrotask(() => void this.waitUntilDurable());
       },
       flush: () => {
         file.flush();
@@ -108,29 +81,24 @@ export class Mirror {
   async restoreFiles(): Promise<void> {
     if (!this.#state?.isRestoring) return;
     for (const file of this.#files.values()) file.truncate(0);
-    const secrets = await readValue<Blob>(this.#keyStore, SECRETS_KEY);
+    const secret = await readValue<Blob>(this.#keyStore, SECRET_KEY);
     // A device that has none has had no commit.
-    if (secrets) await this.#writeChunks(splitTable(new Uint8Array(await secrets.arrayBuffer())));
+    if (secret) await this.#writeChunks(await importSecret(await secret.arrayBuffer()));
     for (const file of this.#files.values()) file.flush();
     await this.#writeState(false);
   }
 
-  /** Starts the mirror of a new device, or finds the chunks in which an earlier one differs, as after a kill. */
+  /** Mirrors the files of a new device, or continues for the rest of an earlier duration. */
   async start(isNewDevice: boolean): Promise<void> {
     if (isNewDevice) await this.#writeState(false);
     if (!this.#state) return;
-    for (let start = 0, count = this.#countChunks(DATABASE_NAME); start < count; start += BATCH_CHUNK_COUNT) {
-      const length = Math.min(BATCH_CHUNK_COUNT, count - start);
-      const chunks = Array.from({ length }, (_, index) => this.#readChunk(DATABASE_NAME, start + index));
-      this.#digests.push(...(await Promise.all(chunks.map(computeDigest))));
-    }
-    const table = await readValue<Uint8Array<ArrayBuffer>>(this.#keyStore, FINGERPRINTS_KEY);
-    const fingerprints = splitTable(table ?? new Uint8Array());
-    for (let index = 0; index < Math.max(this.#digests.length, fingerprints.length); index++) {
-      if (String(this.#digests[index]?.fingerprint) === String(fingerprints[index])) continue;
-      this.#changedChunks.get(DATABASE_NAME)?.add(index);
-    }
+    for (const [name, file] of this.#files) this.#markChunks(name, 0, file.getSize());
     this.#hasFlushed = !isNewDevice;
+    const remainingMs = Math.min(this.#state.startTimeMs + MIRROR_DURATION_MS - Date.now(), MIRROR_DURATION_MS);
+    if (remainingMs <= 0) return this.#deleteMirror();
+    this.#end = new Promise((resolve) => {
+      this.#timer = setTimeout(() => resolve(this.#deleteMirror()), remainingMs);
+    });
   }
 
   /** Resolves once everything that was flushed survives a power loss. */
@@ -138,7 +106,7 @@ export class Mirror {
     if (this.#state && this.#hasFlushed) {
       this.#hasFlushed = false;
       // Without room for the mirror, only the time makes the files durable.
-      this.#update = this.#update.then(() => this.#copyChangedChunks()).catch(() => this.#endMirror());
+      this.#update = this.#update.then(() => this.#copyChangedChunks()).catch(() => this.#end);
     }
     return this.#update;
   }
@@ -146,7 +114,6 @@ export class Mirror {
   /** The mirror stays, since the next opening may follow a power loss. */
   close(): void {
     clearTimeout(this.#timer);
-    this.#state = undefined;
   }
 
   #markChunks(name: string, startOffset: number, endOffset: number): void {
@@ -156,56 +123,42 @@ export class Mirror {
     }
   }
 
-  #countChunks(name: string): number {
-    return Math.ceil((this.#files.get(name)?.getSize() ?? 0) / CHUNK_BYTES);
-  }
-
-  #readChunk(name: string, index: number): Uint8Array<ArrayBuffer> {
-    const buffer = new Uint8Array(CHUNK_BYTES);
-    return buffer.slice(0, this.#files.get(name)?.read(buffer, index * CHUNK_BYTES));
-  }
-
   /** It reads all chunks in one task, so they are what a kill at that time would leave. */
   async #copyChangedChunks(): Promise<void> {
     if (!this.#state) return;
-    const replacedLogNames = this.#logSecret ? [] : LOG_NAMES;
-    this.#logSecret ??= generateSecret();
-    const logSecret = this.#logSecret;
-    for (const name of replacedLogNames) this.#markChunks(name, 0, this.#countChunks(name) * CHUNK_BYTES);
     const chunks = [...this.#changedChunks].flatMap(([name, indexes]) =>
-      [...indexes].map((index) => ({ name, index, bytes: this.#readChunk(name, index) })),
-    );
-    for (const indexes of this.#changedChunks.values()) indexes.clear();
-    const hasNewSecret = replacedLogNames.length > 0 || chunks.some(({ name }) => name === DATABASE_NAME);
-    if (hasNewSecret) this.#digests.length = this.#countChunks(DATABASE_NAME);
-    const sealedChunks = await Promise.all(
-      chunks.map(async ({ name, index, bytes }) => {
-        if (bytes.length === 0) return undefined;
-        if (name !== DATABASE_NAME) return sealChunk(logSecret, bytes);
-        const digest = await computeDigest(bytes);
-        this.#digests[index] = digest;
-        return sealChunk(digest.secret, bytes);
+      [...indexes].map((index) => {
+        const buffer = new Uint8Array(CHUNK_BYTES);
+        return {
+          id: [name, index],
+          bytes: buffer.subarray(0, this.#files.get(name)?.read(buffer, index * CHUNK_BYTES)),
+        };
       }),
     );
+    for (const indexes of this.#changedChunks.values()) indexes.clear();
+    const [isFirstCopy, secret] = [!this.#chunkKey, crypto.getRandomValues(new Uint8Array(32))];
+    const key = this.#chunkKey ?? (await importSecret(secret));
+    this.#chunkKey = key;
+    const sealedChunks = await Promise.all(chunks.map(({ bytes }) => bytes.length > 0 && sealChunk(key, bytes)));
     // The mirror may have ended meanwhile.
     if (!this.#state) return;
     await updateStore(this.#keyStore, (store) => {
-      for (const name of replacedLogNames) store.delete(IDBKeyRange.bound([name], [name, []]));
-      for (const [position, { name, index }] of chunks.entries()) {
-        if (sealedChunks[position]) store.put(sealedChunks[position], [name, index]);
-        else if (!replacedLogNames.includes(name)) store.delete([name, index]);
+      if (isFirstCopy) {
+        store.delete(getChunkRange());
+        store.put(new Blob([secret]), SECRET_KEY);
       }
-      if (!hasNewSecret) return;
-      store.put(new Blob([buildTable([logSecret, ...this.#digests.map((digest) => digest?.secret)])]), SECRETS_KEY);
-      store.put(buildTable(this.#digests.map((digest) => digest?.fingerprint)), FINGERPRINTS_KEY);
+      for (const [index, { id }] of chunks.entries()) {
+        if (sealedChunks[index]) store.put(sealedChunks[index], id);
+        else store.delete(id);
+      }
     });
   }
 
-  async #writeChunks([logSecret, ...databaseSecrets]: BufferSource[]): Promise<void> {
+  async #writeChunks(key: CryptoKey): Promise<void> {
     for (const id of await listKeys(this.#keyStore, getChunkRange())) {
       const [name, index] = id as [string, number];
-      const secret = (name === DATABASE_NAME ? databaseSecrets[index] : logSecret) as BufferSource;
-      const bytes = await openChunk(secret, (await readValue(this.#keyStore, id)) as SealedChunk);
+      const { nonce, ciphertext } = (await readValue(this.#keyStore, id)) as SealedChunk;
+      const bytes = new Uint8Array(await crypto.subtle.decrypt({ name: "AES-GCM", iv: nonce }, key, ciphertext));
       if (this.#files.get(name)?.write(bytes, index * CHUNK_BYTES) !== bytes.length) {
         throw new DOMException(`a write of byteCount=${bytes.length} was incomplete`, "QuotaExceededError");
       }
@@ -218,22 +171,23 @@ export class Mirror {
     this.#state = state;
   }
 
-  /** Deletes the mirror once the files have the age `MIN_DURATION_MS`. */
-  #endMirror(): Promise<void> {
-    const remainingMs = Math.min((this.#state?.startTimeMs ?? 0) + MIN_DURATION_MS - Date.now(), MIN_DURATION_MS);
-    this.#end ??= new Promise((resolve) => {
-      this.#timer = setTimeout(() => resolve(this.#deleteMirror()), remainingMs);
-    });
-    return this.#end;
-  }
-
-  /** After a failure, the next opening continues the mirror. */
+  /** After a failure, the next opening repeats it. */
   async #deleteMirror(): Promise<void> {
-    if (!this.#state) return;
     this.#state = undefined;
     const deletion = updateStore(this.#keyStore, (store) => {
-      for (const key of [STATE_KEY, SECRETS_KEY, FINGERPRINTS_KEY, getChunkRange()]) store.delete(key);
+      store.delete(STATE_KEY);
+      store.delete(SECRET_KEY);
+      store.delete(getChunkRange());
     });
     await deletion.catch(() => {});
   }
+}
+
+function importSecret(secret: BufferSource): Promise<CryptoKey> {
+  return crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
+}
+
+async function sealChunk(key: CryptoKey, bytes: BufferSource): Promise<SealedChunk> {
+  const nonce = crypto.getRandomValues(new Uint8Array(12));
+  return { nonce, ciphertext: await crypto.subtle.encrypt({ name: "AES-GCM", iv: nonce }, key, bytes) };
 }
