@@ -23,9 +23,9 @@ internal class SendQueue(private val client: Client) {
     /** Any other write, which gets a call of its own. */
     private class Call<T>(val submit: suspend () -> T) : Entry<T>()
 
-    /** Guarded by its own monitor, as is `isClosed`. An entry stays until its call has ended. */
+    /** Guarded by its own monitor, as is `closing`. An entry stays until its call has ended. */
     private val entries = ArrayDeque<Entry<*>>()
-    private var isClosed = false
+    private var closing: Deferred<Unit>? = null
 
     suspend fun send(data: ByteArray, key: String?, isSilent: Boolean): SendReceipt {
         // A bad key fails here, and not with the other sends.
@@ -58,24 +58,39 @@ internal class SendQueue(private val client: Client) {
     suspend fun waitForEarlierWrites(timeLimit: Duration?): Duration? {
         val result = synchronized(entries) { entries.lastOrNull() }?.result ?: return timeLimit
         val startNanoseconds = System.nanoTime()
-        withTimeoutOrNull(timeLimit?.toMillis() ?: Long.MAX_VALUE) { result.join() }
+        withTimeoutOrNull(timeLimit?.coerceAtMost(Duration.ofMillis(Long.MAX_VALUE))?.toMillis() ?: Long.MAX_VALUE) { result.join() }
             ?: throw SorrelException.Retryable(ErrorKind.TIMED_OUT, "earlier writes are not committed")
         return timeLimit?.minusNanos(System.nanoTime() - startNanoseconds)?.coerceAtLeast(Duration.ZERO)
     }
 
-    /** Rejects further sends, and waits until those so far have a result. */
-    suspend fun close() {
-        val lastEntry = synchronized(entries) {
-            isClosed = true
-            entries.lastOrNull()
-        } ?: return
-        client.resume()
-        lastEntry.result.join()
+    /** Rejects further sends, and closes the client after those so far, even if the caller is cancelled. */
+    suspend fun shutdown() {
+        val result = CompletableDeferred<Unit>()
+        val (firstResult, lastEntry) = synchronized(entries) {
+            (closing ?: result.also { closing = it }) to entries.lastOrNull()
+        }
+        if (firstResult === result) {
+            CoroutineScope(Dispatchers.IO).launch(start = CoroutineStart.UNDISPATCHED) {
+                result.completeWith(runCatching { closeAfter(lastEntry) })
+            }
+        }
+        firstResult.await()
+    }
+
+    /** A shutdown must not wait for `resume`, and releases the locks too. */
+    suspend fun pause() = synchronized(entries) { closing }?.join() ?: client.submitPause()
+
+    private suspend fun closeAfter(lastEntry: Entry<*>?) {
+        if (lastEntry != null) {
+            client.resume()
+            lastEntry.result.join()
+        }
+        client.submitShutdown()
     }
 
     private suspend fun <T> runEntry(entry: Entry<T>): T {
         val isFirst = synchronized(entries) {
-            if (isClosed) throw SorrelException.Permanent(ErrorKind.CLOSED, "the client is closed")
+            if (closing != null) throw SorrelException.Permanent(ErrorKind.CLOSED, "the client is closed")
             entries.add(entry) && entries.size == 1
         }
         if (isFirst) {

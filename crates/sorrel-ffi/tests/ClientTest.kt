@@ -36,6 +36,7 @@ fun main() {
         Group::commitsPacksAndDeletionsAfterEarlierSends,
         Group::shutsDownOnBlockedDispatcherOfOpenSend,
         Group::rejectsSendsThatFollowShutdown,
+        Group::finishesInterruptedShutdowns,
         Group::wakesOfflineDeviceAtItsPushEndpoint,
     )
     for (test in tests) {
@@ -247,6 +248,20 @@ private suspend fun Group.rejectsSendsThatFollowShutdown() = coroutineScope {
     launch(start = CoroutineStart.UNDISPATCHED) { phone.shutdown() }
     assertPermanent(ErrorKind.CLOSED) { phone.send(NOTE) }
     assertEquals(1UL, send.await().seq)
+}
+
+private suspend fun Group.finishesInterruptedShutdowns() = coroutineScope {
+    for (client in listOf(phone, Client.create("$directory/tablet", RELAY_URL, DeviceConfig("Tablet")))) {
+        client.pause()
+        val batch = listOf(OutgoingBlob(NOTE))
+        val sends = List(100) { async(start = CoroutineStart.UNDISPATCHED) { client.sendBatch(batch) } }
+        val shutdown = launch(start = CoroutineStart.UNDISPATCHED) { client.shutdown() }
+        if (client === phone) shutdown.cancel() else client.pause()
+        withTimeout(TIMEOUT.toMillis()) {
+            sends.awaitAll()
+            assertPermanent(ErrorKind.CLOSED) { while (true) client.getStatus() }
+        }
+    }
 }
 
 private suspend fun Group.wakesOfflineDeviceAtItsPushEndpoint() {

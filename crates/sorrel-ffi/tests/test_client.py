@@ -165,6 +165,27 @@ async def test_commits_paused_sends_at_shutdown_beside_cancelled_one(tmp_path):
     await client.shutdown()
 
 
+@pytest.mark.parametrize("interruption", ["cancel", "pause"])
+@run_async
+async def test_finishes_an_interrupted_shutdown(tmp_path, interruption):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""))
+    await client.pause()
+    batch = [OutgoingBlob(data=b"note")]
+    sends = [asyncio.create_task(client.send_batch(batch)) for _ in range(100)]
+    shutdown = asyncio.create_task(client.shutdown())
+    await asyncio.sleep(0)
+    if interruption == "cancel":
+        shutdown.cancel()
+    else:
+        await client.pause()
+
+    async with asyncio.timeout(TIMEOUT.total_seconds()):
+        await asyncio.gather(*sends)
+        with pytest.raises(SorrelError.Permanent):
+            while True:
+                await client.get_status()
+
+
 @run_async
 async def test_numbers_sends_and_batches_in_call_order(tmp_path):
     client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)

@@ -23,6 +23,9 @@ MAX_BLOB_BYTES = 16 << 20
 # An `OutgoingBlob` and the future of its `SendReceipt`, or another write as a function.
 Send = tuple[Any, asyncio.Future[Any]]
 
+# An event loop keeps only weak references to its tasks.
+closing_tasks: set[asyncio.Task[None]] = set()
+
 
 def install_client() -> None:
     """Makes the generated constructors return `Client`."""
@@ -116,6 +119,20 @@ class Client(bindings.Client):  # type: ignore[misc]
     async def shutdown(self) -> None:
         """Commits the calls made so far, disconnects and releases the directory."""
         self._is_closed = True
+        # The task closes the client even if the caller is cancelled.
+        task = asyncio.create_task(self._close_after_writes())
+        closing_tasks.add(task)
+        task.add_done_callback(closing_tasks.discard)
+        await asyncio.shield(task)
+
+    async def pause(self) -> None:
+        """Ends the current transaction, disconnects, and returns with no lock held.
+
+        Calls that have not returned wait for `resume`. During a `shutdown`, it waits for that.
+        """
+        await (self.shutdown() if self._is_closed else super().pause())
+
+    async def _close_after_writes(self) -> None:
         if queue := self._send_queues.get(asyncio.get_running_loop()):
             await self.resume()
             await asyncio.wait([queue.task])
