@@ -12,6 +12,7 @@ import {
   unwrapKey,
   writeRecord,
 } from "./key_store.js";
+import { LossWatcher } from "./loss_watcher.js";
 import { Mirror } from "./mirror.js";
 import { RESERVE_FILE_NAME, Reserve } from "./reserve.js";
 
@@ -60,12 +61,14 @@ export async function openStorage(
   const files = new Map<string, DeviceFile>();
   let mirror: Mirror | undefined;
   let reserve: Reserve | undefined;
+  let lossWatcher: LossWatcher | undefined;
   const close = async () => {
     await mirror?.waitUntilDurable();
     mirror?.close();
     for (const file of files.values()) file.close();
     files.clear();
     await reserve?.close();
+    await lossWatcher?.close();
     keyStore.close();
   };
   try {
@@ -91,7 +94,7 @@ export async function openStorage(
     }
     const storageKey = suppliedKey ?? (await readGeneratedKey(record, mode, storageName));
     await mirror.start(!hasData);
-    keyStore.onclose = keyStore.onversionchange = () => reportLoss(describeLoss(storageName, "storage"));
+    lossWatcher = new LossWatcher(storageName, keyStore, () => reportLoss(describeLoss(storageName, "storage")));
     reserve = new Reserve(() => openFile(directory, RESERVE_FILE_NAME));
     await reserve.open();
     // The commit after a removal of the reserve may restore it.
