@@ -19,4 +19,4 @@ A browser states no free space, so there only `maxDatabaseBytes` causes portions
 
 **Still open.** A gap that no member can fill needs a loss report, and so a drain: its records may be inside a skipped transfer. A browser states no free space, and its reserve is too small for an estimate.
 
-**Tests.** `portions::*`, and the profile `sized-disks`. `receives_a_backlog_that_follows_lost_blobs` is an expected failure. The browser's case has none.
+**Tests.** `portions::*`, and the profile `sized-disks`. `receives_a_backlog_that_follows_lost_blobs` and `test_browser_receives_a_backlog_above_its_quota` are expected failures.

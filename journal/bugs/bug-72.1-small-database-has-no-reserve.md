@@ -8,6 +8,6 @@
 
 **Fix.** From 2 MiB on, it has one of 2 MiB, if its disk has had 64 MiB free.
 
-**Cost.** That space. A smaller database, which could free too little, still needs some free blocks to open.
+**Cost.** That space. The fix of [79.1](bug-79.1-database-without-a-reserve-does-not-open.md) has since changed these sizes.
 
 **Test.** `test_small_database_prunes_after_another_program_has_filled_the_disk`.

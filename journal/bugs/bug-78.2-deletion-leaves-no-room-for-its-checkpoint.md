@@ -10,4 +10,4 @@
 
 **Test.** `test_deletion_that_exceeds_a_small_reserve_does_not_block_prune`.
 
-**Still open.** That reserve is too small for the log of a large deletion, own or a member's. One of 2,000 blobs fails. No fix was built. `test_large_deletion_works_with_a_small_reserve` is an expected failure.
+**Remainder.** That reserve was too small for the log of a large deletion, which may have every page of the database. Since the fix of [79.1](bug-79.1-database-without-a-reserve-does-not-open.md) it exceeds the database's size, up to 20 MiB. The test is `test_large_deletion_works_with_a_small_reserve`.

@@ -11,3 +11,5 @@
 **Cost.** One more method of the Rust client.
 
 **Test.** The cases `interrupted` of that test. A proxy forwards nothing once the device has its new ID, and the app then runs offline.
+
+The same fix ends 88.7, which a model found that tested restores: after two restores the app followed `previous_id` for only one step.

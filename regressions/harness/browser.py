@@ -20,10 +20,10 @@ END_MIRROR = """
 """
 
 
-def run_in_browser(profile: Path, statements: str) -> str:
+def run_in_browser(profile: Path, statements: str, quota_bytes: int | None = None) -> str:
     """Returns the result of `statements` or the kind of their error, once Chromium is killed."""
     operation = f"async ({{ Client }}) => {{ {statements} }}"
-    command = ["node", SCRIPT_PATH, PACKAGE_DIRECTORY, profile, operation]
+    command = ["node", SCRIPT_PATH, PACKAGE_DIRECTORY, profile, operation, quota_bytes or ""]
     output = run_command("env", "TMPDIR=/dev/shm", *command).stdout
     require_condition(lambda: not has_live_browser(), "Chromium has not ended")
     return output

@@ -1,11 +1,11 @@
 // Prints the result of a function, which gets the npm package in a page, and then kills the browser.
-// Usage: node run_in_browser.mjs PACKAGE_DIRECTORY PROFILE_DIRECTORY FUNCTION
+// Usage: node run_in_browser.mjs PACKAGE_DIRECTORY PROFILE_DIRECTORY FUNCTION [QUOTA_BYTES]
 
 import { execFileSync } from "node:child_process";
 import { readlinkSync } from "node:fs";
 import { createRequire } from "node:module";
 
-const [packageDirectory, profile, operation] = process.argv.slice(2);
+const [packageDirectory, profile, operation, quotaBytes] = process.argv.slice(2);
 const { chromium } = createRequire(`${packageDirectory}/package.json`)("playwright-core");
 const { serveFiles } = await import(`${packageDirectory}/example/file_server.js`);
 
@@ -19,6 +19,10 @@ const browser = await chromium.launchPersistentContext(profile, {
 browser.setDefaultTimeout(0);
 const page = await browser.newPage();
 await page.goto(`${origin}/test.html`);
+if (quotaBytes) {
+  const tools = await browser.newCDPSession(page);
+  await tools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: Number(quotaBytes) });
+}
 console.log(
   await page.evaluate(`import("/dist/browser/index.js").then(${operation}).catch((error) => error.kind ?? error)`),
 );

@@ -20,6 +20,20 @@ from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, SETUP_TIMEOUT_S, require
 
 FILL_PORT = 8081
+REQUEST_FILL = f"""
+    await new Promise((resolve) => (new WebSocket("ws://127.0.0.1:{FILL_PORT}").onclose = resolve));
+"""
+
+
+def fill_volume_at_request(volume, free_bytes):
+    """Chromium itself needs space to start, so the disk fills once a page runs `REQUEST_FILL`."""
+    listener = socket.create_server(("127.0.0.1", FILL_PORT))
+
+    def fill_after_request():
+        with listener, listener.accept()[0]:
+            fill_volume(volume, free_bytes)
+
+    threading.Thread(target=fill_after_request, daemon=True).start()
 
 
 def test_sent_blob_of_a_restored_browser_reaches_every_member(
@@ -57,26 +71,85 @@ def test_browser_frees_space_after_another_program_has_filled_the_disk(root, has
     require(sync_browser_device(profile, SETUP_TIMEOUT_S) == "synced", "the browser waits")
     argument = "entries.at(-1).cursor" if call == "prune" else "[entries[0].content.id]"
 
-    # Chromium itself needs space to start, so the disk fills once the device is open.
-    def fill_after_request():
-        with socket.create_server(("127.0.0.1", FILL_PORT)) as listener, listener.accept()[0]:
-            fill_volume(volume, 0 if has_trigger else 64 * MIB)
-
-    threading.Thread(target=fill_after_request, daemon=True).start()
+    fill_volume_at_request(volume, 0 if has_trigger else 64 * MIB)
     result = run_in_browser(
         profile,
         f"""
         const client = await Client.open("notes", {{ isOnline: false }});
         const entries = [];
         for await (const entry of client.followInbox()) if (entries.push(entry) === 24) break;
-        await new Promise((resolve) => (new WebSocket("ws://127.0.0.1:{FILL_PORT}").onclose = resolve));
+        {REQUEST_FILL}
         // Only a failed write shows a browser that its disk is full.
         await client.{call}({argument}).catch(() => client.{call}({argument}));
-        return "freed";
+        // The next deletion needs the reserve too.
+        const root = await navigator.storage.getDirectory();
+        const file = await (await root.getDirectoryHandle("sorrel-notes")).getFileHandle("device.reserve");
+        for (let index = 0; index < 1000; index++) {{
+            await client.getStatus();
+            if ((await file.getFile()).size > 0) return "freed";
+        }}
+        return "the reserve is empty";
         """,
     )
 
     assert result == "freed"
+
+
+def test_failed_write_to_indexeddb_is_no_loss_of_a_persistent_device(root, has_trigger):
+    """Bug 84.2. The write is the app's own. The control has free space."""
+    volume = root / "volume"
+    mount_volume(volume, "256m")
+    profile = volume / "profile"
+    permissions = {"durable_storage": {"http://127.0.0.1:8080,*": {"setting": 1}}}
+    (profile / "Default").mkdir(parents=True)
+    preferences = {"profile": {"content_settings": {"exceptions": permissions}}}
+    (profile / "Default/Preferences").write_text(json.dumps(preferences))
+    options = json.dumps({"relayUrl": Cluster(root).url, "name": "Browser", "isOnline": False})
+    create = f'await (await Client.create("notes", {options})).send("note");'
+    is_persistent = run_in_browser(profile, f"{create} return navigator.storage.persisted();")
+    require(is_persistent == "true", f"is_persistent={is_persistent}")
+    run_in_browser(profile, END_MIRROR)
+
+    fill_volume_at_request(volume, 0 if has_trigger else 64 * MIB)
+    statements = f"""
+        const client = await Client.open("notes", {{ isOnline: false }});
+        const request = indexedDB.open("app");
+        request.onupgradeneeded = () => request.result.createObjectStore("values");
+        await new Promise((resolve) => (request.onsuccess = resolve));
+        {REQUEST_FILL}
+        const transaction = request.result.transaction("values", "readwrite");
+        transaction.objectStore("values").put(crypto.getRandomValues(new Uint8Array(50_000)), 0);
+        await new Promise((resolve) => (request.result.onclose = transaction.oncomplete = resolve));
+        // The worker gets its own event at about the same time.
+        for (let index = 0; index < 100; index++) await client.getStatus();
+        return (await client.readOwnBlobs()).length;
+    """
+
+    assert run_in_browser(profile, statements) == "1"
+
+
+@pytest.mark.known_issue("48.1")
+def test_browser_receives_a_backlog_above_its_quota(root, has_trigger):
+    """The control's `maxDatabaseBytes` divides the backlog into portions."""
+    profile = root / "profile"
+    _, phone = start_browser_pair(root, profile)
+    run_in_browser(profile, END_MIRROR)
+    phone.send_blobs([os.urandom(300_000) for _ in range(100)])
+    options = json.dumps({} if has_trigger else {"maxDatabaseBytes": 6 * MIB})
+    statements = f"""
+        const client = await Client.open("notes", {options});
+        let [blobCount, idleCount, cursor] = [0, 0];
+        while (blobCount < 100 && idleCount++ < {20 if has_trigger else 100}) {{
+            await client.syncOnce(3000).catch(() => {{}});
+            for (let page; (page = await client.readInbox(cursor)).length; idleCount = 0) {{
+                [blobCount, cursor] = [blobCount + page.length, page.at(-1).cursor];
+            }}
+            await client.prune(cursor).catch(() => {{}});
+        }}
+        return blobCount;
+    """
+
+    assert run_in_browser(profile, statements, 48 * MIB) == "100"
 
 
 @pytest.mark.known_issue("53.3")

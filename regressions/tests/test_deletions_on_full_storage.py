@@ -219,7 +219,6 @@ def test_deletion_that_exceeds_a_small_reserve_does_not_block_prune(root, has_tr
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.known_issue("78.2")
 def test_large_deletion_works_with_a_small_reserve(root, has_trigger):
     phone, inbox = create_small_database(root)
     fill_volume(root / "volume", 0 if has_trigger else 64 * MIB)
@@ -230,7 +229,6 @@ def test_large_deletion_works_with_a_small_reserve(root, has_trigger):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.known_issue("79.1")
 def test_database_without_a_reserve_opens_on_a_full_disk(root, has_trigger):
     mount_volume(root / "volume", "128M")
     phone, laptop = start_pair(root, "volume/phone laptop", "native")

@@ -130,26 +130,72 @@ describe("Chromium", { concurrency: 4 }, () => {
     assert.deepEqual(await sendTexts(tab, ["first"]), [{ seq: 1, isRepeat: false }]);
   });
 
-  test("prunes at a full quota", TEST_OPTIONS, async (context) => {
+  for (const hasReserve of [true, false]) {
+    test(`prunes at a full quota, hasReserve=${hasReserve}`, TEST_OPTIONS, async (context) => {
+      const { directory, manifest, phone } = await createGroup(context);
+      const { browser, openTab } = await startBrowser(context, directory);
+      const tab = await openTab();
+      await joinGroup(tab, phone, manifest.web_url);
+      // IndexedDB would return the space of a large mirror at some later time.
+      await tab.run(({ client }) => client.close());
+      await endMirror(tab);
+      await openDevice(tab);
+      await phone.sendBlobs(generateTexts("x".repeat(1 << 20), 24));
+      const cursor = await tab.run(async ({ client }) => {
+        while ((await client.syncOnce(60_000)).type !== "synced");
+        const entries = [];
+        for await (const entry of client.followInbox()) if (entries.push(entry) === 24) break;
+        await client.close();
+        return entries.at(-1)?.cursor;
+      });
+      // Release 0.4.0 has no reserve, and the opening must not give it the rest of the quota.
+      const freeBytes = hasReserve ? 0 : 12 << 20;
+      await tab.run(async (_, hasReserve) => {
+        const directory = await (await navigator.storage.getDirectory()).getDirectoryHandle("sorrel-notes");
+        if (!hasReserve) await directory.removeEntry("device.reserve");
+      }, hasReserve);
+      const tools = await browser.newCDPSession(tab.page);
+      const { usage } = await tools.send("Storage.getUsageAndQuota", { origin: ORIGIN });
+      await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: usage + freeBytes });
+      await openDevice(tab, { isOnline: false });
+      const reserveBytes = await tab.run(async () => {
+        const directory = await (await navigator.storage.getDirectory()).getDirectoryHandle("sorrel-notes");
+        return (await (await directory.getFileHandle("device.reserve")).getFile()).size;
+      });
+      assert.ok(hasReserve || reserveBytes <= freeBytes / 2, `reserveBytes=${reserveBytes}`);
+
+      assert.equal(await tab.run(({ client }, cursor) => client.prune(cursor).catch(({ kind }) => kind), cursor), 24);
+    });
+  }
+
+  test("prunes after received blobs have filled its quota", TEST_OPTIONS, async (context) => {
     const { directory, manifest, phone } = await createGroup(context);
     const { browser, openTab } = await startBrowser(context, directory);
     const tab = await openTab();
     await joinGroup(tab, phone, manifest.web_url);
-    await phone.sendBlobs(generateTexts("x".repeat(1 << 20), 24));
-    const cursor = await tab.run(async ({ client }) => {
-      while ((await client.syncOnce(60_000)).type !== "synced");
-      const entries = [];
-      for await (const entry of client.followInbox()) if (entries.push(entry) === 24) break;
-      await client.close();
-      return entries.at(-1)?.cursor;
-    });
+    await tab.run(({ client }) => client.close());
     await endMirror(tab);
     const tools = await browser.newCDPSession(tab.page);
-    const { usage } = await tools.send("Storage.getUsageAndQuota", { origin: ORIGIN });
-    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: usage });
-    await openDevice(tab, { isOnline: false });
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: ORIGIN, quotaSize: 48 << 20 });
+    await openDevice(tab);
+    const isFull = () => tab.run(({ client }) => client.getProgress().storageError?.kind === "storageFull");
+    const countEntries = () => tab.run(async ({ client }) => (await client.getStatus()).inboxCount);
+    // Pairs of blobs are no backlog.
+    for (let blobCount = 2; !(await isFull()); blobCount += 2) {
+      await phone.sendBlobs(generateTexts("x".repeat(1 << 20), 2));
+      await waitUntil(context, async () => (await countEntries()) === blobCount || isFull());
+    }
 
-    assert.equal(await tab.run(({ client }, cursor) => client.prune(cursor).catch(({ kind }) => kind), cursor), 24);
+    await tab.run(async ({ client }) => {
+      /** @type {string | undefined} */
+      let cursor;
+      for (let page = await client.readInbox(); page.length > 0; page = await client.readInbox(cursor)) {
+        cursor = page.at(-1)?.cursor;
+      }
+      await client.prune(cursor);
+    });
+
+    assert.equal(await tab.run(async ({ client }) => (await client.syncOnce(300_000)).type), "synced");
   });
 
   test("reports lost storage, and can be linked again", TEST_OPTIONS, async (context) => {

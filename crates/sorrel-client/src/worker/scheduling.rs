@@ -37,6 +37,10 @@ impl Worker {
             receivers.writes.admit_writes();
             // Lets the runtime poll the socket even if calls never stop arriving.
             yield_now().await;
+            if self.get_storage().restore_deferred_reserve() {
+                // A browser closes the reserve after each change.
+                yield_now().await;
+            }
             let control = self.wait_for_work(&mut batch, &mut receivers).await;
             if let Some(Control::Suspend { reply }) = control {
                 self.suspend(reply, &mut receivers.controls).await;

@@ -2,7 +2,7 @@
  * The file whose space the module releases to prune or to delete on a full disk.
  *
  * A browser opens files only asynchronously, so this one stays open, and counts as absent while it is empty.
- * Chromium returns a file's quota only when it is closed. So its removal closes it, and opens it again.
+ * Chromium returns a file's quota only when it is closed. So each change closes it, and opens it again.
  */
 
 import type { DeviceFile } from "../host.js";
@@ -29,7 +29,7 @@ export class Reserve {
     return this.#opening;
   }
 
-  /** Resolves once no removal is under way. */
+  /** Resolves once no change is under way. */
   waitUntilOpen(): Promise<void> {
     return this.#opening;
   }
@@ -38,18 +38,23 @@ export class Reserve {
     if (!this.#file || (!shouldCreate && this.#file.getSize() === 0)) {
       throw new DOMException(`fileName=${RESERVE_FILE_NAME} is empty or closed`, "NotFoundError");
     }
-    return { ...this.#file, close: () => {} };
+    return { ...this.#file, close: () => this.#reopenFile() };
   }
 
   removeFile(): void {
     this.getFile(false).truncate(0);
-    this.#closeFile();
-    void this.open();
+    this.#reopenFile();
   }
 
   async close(): Promise<void> {
     await this.#opening;
     this.#closeFile();
+  }
+
+  #reopenFile(): void {
+    if (!this.#file) return;
+    this.#closeFile();
+    void this.open();
   }
 
   #closeFile(): void {

@@ -116,6 +116,8 @@ impl SqliteStorage {
     /// Precedes a commit. A large transaction or a deletion can fill the disk with rewritten pages, which the margin does not
     /// count. The log would then stay forever, because its checkpoint could not extend the file.
     pub(super) fn require_checkpoint_space(&self) -> Result<(), StorageError> {
+        #[cfg(target_family = "wasm")]
+        self.allocate_pending_growth()?;
         if self
             .transaction_size
             .get()
@@ -128,6 +130,33 @@ impl SqliteStorage {
             }
         }
         Ok(())
+    }
+
+    /// A browser states no free space, and grants its quota in steps of up to 128 MiB, which no reserve covers. So
+    /// the file gets its next size before the commit.
+    #[cfg(target_family = "wasm")]
+    fn allocate_pending_growth(&self) -> Result<(), StorageError> {
+        let (Some(size), Err(_)) = (
+            self.transaction_size.get(),
+            os::read_disk_space(self.get_directory()),
+        ) else {
+            return Ok(());
+        };
+        let database_bytes = self.query_database_bytes()?;
+        // It leaves room for statuses once blobs do not fit.
+        let margin_bytes = match database_bytes.saturating_sub(size.initial_database_bytes) {
+            0 => return Ok(()),
+            1..=SMALL_GROWTH_BYTES => 0,
+            _ => COMMIT_BYTES,
+        };
+        let file_bytes = database_bytes + margin_bytes;
+        (os::fs::File::options().write(true))
+            .open(self.get_directory().join(files::DATABASE_FILE_NAME))
+            .and_then(|file| file.set_len(file_bytes.max(file.metadata()?.len())))
+            .map_err(|error| match files::is_lack_of_space(&error) {
+                true => StorageError::Full,
+                false => StorageError::Backend(Box::new(error)),
+            })
     }
 
     /// Returns whether the disk lacks `bytes` beside what the next checkpoint adds to the file.
