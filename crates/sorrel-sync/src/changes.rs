@@ -6,7 +6,9 @@
 //! - A [`Fence`] precedes each rejection, and each claim that a clone may judge differently.
 //! - A device *revokes* the change in the log if it has taken a new ID since the request, or if an earlier process has
 //!   requested it. That process may still run on another copy, and would make the change under a new ID.
+//! - Any other rejection first wins the change's [`Decision`], and so does each claim under a new ID.
 
+mod decision;
 mod fence;
 mod reports;
 
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::WriteOperation;
 
+use self::decision::{Decision, DecisionClaim};
 use self::fence::{Fence, FencedStep};
 pub(crate) use self::reports::UnreportedRejections;
 pub use self::reports::{RejectedChange, RequestedChange};
@@ -57,6 +60,7 @@ pub(crate) struct Changes {
     /// The result of the first queued change, until no copy of this storage can make it.
     unconfirmed_rejection: Cached<Option<(ChangeId, Rejection)>>,
     fence: Fence,
+    decision: DecisionClaim,
     unreported: Cached<UnreportedRejections>,
     check: Option<Check>,
     /// The changes that were queued when this process opened the storage.
@@ -337,10 +341,22 @@ impl Changes {
                     if has_new_id {
                         rejection = Rejection::Restored;
                     }
-                } else if has_new_id
-                    || facts.is_epoch_proven && self.inherited_ids.contains(&queued.id)
-                {
-                    return ChangeAction::Claim(derive_revocation_id(queued.id), Change::Empty);
+                } else {
+                    let is_inherited = self.inherited_ids.contains(&queued.id);
+                    let winner = match has_new_id || facts.is_epoch_proven && is_inherited {
+                        true => Some(Decision::Accepted),
+                        false => {
+                            (self.decision).poll_winner(queued.id, Decision::Rejected, context)
+                        }
+                    };
+                    match winner {
+                        None => break,
+                        Some(Decision::Accepted) => {
+                            let id = derive_revocation_id(queued.id);
+                            return ChangeAction::Claim(id, Change::Empty);
+                        }
+                        Some(Decision::Rejected) => {}
+                    }
                 }
                 if let Some(action) = self.fence.drive(subject, FencedStep::Rejection, reader) {
                     return action;
@@ -371,7 +387,7 @@ impl Changes {
             }
             let may_change_roster = (roster.get_listing(own_id))
                 .is_some_and(|listing| listing.member.may_change_roster);
-            let verdict = match &queued.change {
+            let mut verdict = match &queued.change {
                 _ if queued.is_stale => Some(Err(Rejection::Restored)),
                 Change::Add {
                     public_identity, ..
@@ -416,6 +432,13 @@ impl Changes {
                 }
                 _ => Some(Ok(())),
             };
+            if verdict == Some(Ok(())) && queued.own_id != own_id {
+                let winner = (self.decision).poll_winner(queued.id, Decision::Accepted, context);
+                verdict = winner.map(|winner| match winner {
+                    Decision::Accepted => Ok(()),
+                    Decision::Rejected => Err(Rejection::Restored),
+                });
+            }
             match verdict {
                 None => break,
                 Some(Ok(())) => {

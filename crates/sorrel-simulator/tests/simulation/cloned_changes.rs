@@ -124,3 +124,30 @@ fn clones_that_judge_one_change_differently_do_not_both_decide() {
         "the offsets do not cover both results"
     );
 }
+
+/// Neither process has inherited the change. The first lacks an evicted blob, which the second gets from the laptop.
+#[test]
+fn resumed_snapshot_does_not_make_the_change_that_the_other_has_rejected() {
+    let [
+        (mut simulation, [phone, laptop, tablet], change_id),
+        (replay, ..),
+    ] = [(); 2].map(|()| {
+        let mut simulation = Simulation::from_seed(2);
+        let devices @ [phone, laptop, tablet] = simulation.create_group();
+        simulation.set_presence(phone, Presence::Asleep);
+        send_until_sent(&mut simulation, laptop, 1);
+        evict_copies(&mut simulation, phone);
+        let tablet_id = simulation.get_device_id(tablet);
+        let change_id = simulation.request_removal(phone, tablet_id, false).unwrap();
+        simulation.set_presences(&[laptop, tablet], Presence::Asleep);
+        (simulation, devices, change_id)
+    });
+    let clone = simulation.clone_process(phone, replay);
+
+    simulation.set_presence(clone, Presence::Online);
+    simulation.wait_for_change(clone, change_id).unwrap_err();
+    simulation.set_presence(clone, Presence::Asleep);
+    simulation.set_presences(&[phone, laptop, tablet], Presence::Online);
+
+    assert_one_result(&mut simulation, [phone, clone], change_id, [tablet, laptop]);
+}

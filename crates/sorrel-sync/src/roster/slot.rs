@@ -143,6 +143,11 @@ impl Slot {
         Self(epoch_secret.derive("marker snapshot slot", &removed_id.0))
     }
 
+    /// Returns the slot in which the clones that have the change `change_id` decide whether it may be made.
+    pub fn for_decision(change_id: ChangeId) -> Self {
+        Self(Secret(derive_bytes("decision slot", &[&change_id.0])))
+    }
+
     /// Returns the slot that names the one group which may add the owner of `public_identity`.
     pub fn for_reservation(public_identity: &PublicIdentity) -> Self {
         Self(
