@@ -24,6 +24,7 @@ mod history;
 mod history_holders;
 mod holders;
 mod inspections;
+mod interrupted_copies;
 mod losses;
 mod low_memory;
 mod order_across_ids;

@@ -60,7 +60,7 @@ pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// the ack of a peer's acknowledgment usually comes first, and carries one.
 pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 
-/// Time for the members to repeat the lost entry that explains a seal. The device uploads nothing meanwhile, and
+/// Time for the members to repeat the lost entry that explains a seal, or the log of a copy. The device uploads nothing meanwhile, and
 /// may be the last holder of evicted blobs.
 pub(crate) const UNEXPLAINED_SEAL_TIMEOUT: Duration = DAY;
 

@@ -17,7 +17,8 @@ use crate::base::storage::StorageResult;
 use crate::base::time::Backoff;
 use crate::base::timers::Timer;
 use crate::base::timing::{
-    FULL_GROUP_BACKOFF, UNEXPLAINED_SEAL_BACKOFF, UNEXPLAINED_SEAL_TIMEOUT, WELCOME_BACKOFF,
+    FAILURE_BACKOFF, FULL_GROUP_BACKOFF, UNEXPLAINED_SEAL_BACKOFF, UNEXPLAINED_SEAL_TIMEOUT,
+    WELCOME_BACKOFF,
 };
 use crate::roster::{
     Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
@@ -36,6 +37,8 @@ pub(crate) struct Membership {
     is_slot_empty: bool,
     /// That read was sent after a seal of this epoch had been seen.
     is_seal_unexplained: bool,
+    log_state: LogState,
+    log_check_backoff: Backoff,
     /// Delays the next read of a device that has no mailbox to subscribe to.
     read_backoff: Backoff,
     /// The subscription that waits for the seal which accompanies the welcome.
@@ -52,10 +55,23 @@ pub(crate) struct Membership {
 pub(crate) struct ClaimPermits {
     /// The `Continue` entry of a copy in a full group, which removes the original.
     pub may_replace_original: bool,
+    /// The `Continue` entry of a copy whose log the relay has lost, before [`Timer::UnexplainedSeal`] expires.
+    pub may_continue_lost_log: bool,
     /// The `Empty` entry that follows a `Leave`.
     pub may_replace_secret: bool,
     /// The `Empty` entry of an epoch that is sealed without one, before [`Timer::UnexplainedSeal`] expires.
     pub may_end_sealed_epoch: bool,
+}
+
+/// Whether an empty slot is the end of the log, for a copy that has yet to join. It has no mailbox that would show a loss.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum LogState {
+    #[default]
+    Unchecked,
+    /// The relay has the entry that began this epoch, or a member's token in it.
+    Intact,
+    /// It has neither. A member repeats its entries in order, so only a token ends this.
+    Lost,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +81,10 @@ enum Step {
         follows_seal: bool,
     },
     ClaimEntry,
+    /// The requests of [`build_log_check`].
+    CheckLog,
+    /// The claim of a `Continue` entry.
+    ClaimCopy,
     /// A claim that needs [`ClaimPermits::may_replace_secret`].
     ReplaceSecret,
     SealMailboxes,
@@ -87,6 +107,11 @@ impl Membership {
         self.is_seal_unexplained
     }
 
+    /// Returns whether this copy waits for a member to repeat the log.
+    pub fn is_log_lost(&self) -> bool {
+        self.log_state == LogState::Lost
+    }
+
     /// Makes a device that waits to be added, or for room in its group, ask again.
     pub fn request_sync(&mut self, roster: &Roster, identities: &Identities) {
         if self.position.is_none() || find_blocking_original(roster, identities).is_some() {
@@ -95,6 +120,7 @@ impl Membership {
         if self.is_seal_unexplained {
             self.read_backoff = Backoff::default();
         }
+        self.log_check_backoff = Backoff::default();
     }
 
     /// Returns whether the device may write in its epoch, and no step is under way.
@@ -129,8 +155,15 @@ impl Membership {
             self.read_backoff = Backoff::default();
         }
         // On a new connection, a check for relay data loss must precede the repetition.
-        (self.operation).take_if(|(step, _)| {
-            matches!(step, Step::ReplaceSecret) && !permits.may_replace_secret
+        (self.operation).take_if(|(step, requests)| match step {
+            Step::ReplaceSecret => !permits.may_replace_secret,
+            // The nodes can also lose their data while the gateway keeps the connection.
+            Step::ClaimCopy if requests.has_failed() && requests.get_refusal().is_none() => {
+                context.record_failure(&mut self.log_check_backoff, FAILURE_BACKOFF);
+                true
+            }
+            Step::ClaimCopy => !context.session.is_established(),
+            _ => false,
         });
         loop {
             if self.position != roster.get_position() {
@@ -152,6 +185,9 @@ impl Membership {
             };
             self.operation = None;
             let value = responses.pop().and_then(get_slot_value);
+            if matches!(step, Step::CheckLog) {
+                self.apply_log_check(&responses);
+            }
             entries.extend(self.finish_step(step, value, roster, identities, context)?);
         }
     }
@@ -222,15 +258,14 @@ impl Membership {
             );
         } else if !is_removed && !is_blocked && !is_epoch_usable(roster, identities, context) {
             // A copy adds itself. Otherwise the epoch is sealed without an entry.
-            let identity = identities.get_current();
-            let change = match roster.get_listing(identity.device_id) {
-                None => Change::Continue(identity.public_identity.clone()),
-                Some(_) if permits.may_end_sealed_epoch => Change::Empty,
-                Some(_) if context.timers.is_expired(Timer::UnexplainedSeal) => Change::Empty,
-                Some(_) => return self.await_lost_entry(roster, context),
-            };
-            let change_id = ChangeId(context.rng.random());
-            self.propose((change_id, change), roster, identities, context)?;
+            if roster.get_listing(identities.get_current_id()).is_none() {
+                return self.start_copy_step(roster, identities, permits, context);
+            }
+            if !permits.may_end_sealed_epoch && !context.timers.is_expired(Timer::UnexplainedSeal) {
+                return self.await_lost_entry(roster, context);
+            }
+            let change = (ChangeId(context.rng.random()), Change::Empty);
+            self.propose(change, roster, identities, context)?;
         } else if roster.is_secret_exposed()
             && permits.may_replace_secret
             && is_epoch_usable(roster, identities, context)
@@ -239,6 +274,44 @@ impl Membership {
             self.start_claim(Step::ReplaceSecret, change, roster, identities, context)?;
         }
         Ok(())
+    }
+
+    /// Lets a copy claim its entry, each time directly after a check of the log.
+    fn start_copy_step(
+        &mut self,
+        roster: &Roster,
+        identities: &Identities,
+        permits: ClaimPermits,
+        context: &mut Context,
+    ) -> StorageResult {
+        let may_claim = match self.log_state {
+            LogState::Unchecked => false,
+            LogState::Intact => true,
+            LogState::Lost => {
+                permits.may_continue_lost_log || context.timers.is_expired(Timer::UnexplainedSeal)
+            }
+        };
+        if may_claim {
+            self.log_state = LogState::Unchecked;
+            let change = Change::Continue(identities.get_current().public_identity.clone());
+            let change = (ChangeId(context.rng.random()), change);
+            self.start_claim(Step::ClaimCopy, change, roster, identities, context)?;
+        } else if self.log_check_backoff.is_ready(&context.timers) {
+            self.start_step(Step::CheckLog, build_log_check(roster, context)?);
+        }
+        Ok(())
+    }
+
+    fn apply_log_check(&mut self, responses: &[WriteResponse]) {
+        let is_intact = responses.iter().any(|response| match response {
+            WriteResponse::Inspected { has_token, .. } => *has_token,
+            WriteResponse::Slot(value) => value.is_some() && self.log_state != LogState::Lost,
+            _ => false,
+        });
+        self.log_state = match is_intact {
+            true => LogState::Intact,
+            false => LogState::Lost,
+        };
     }
 
     /// Reads the next slot again. A member's final drain can repeat a lost seal before its replay has repeated the
@@ -301,7 +374,14 @@ impl Membership {
                     context.record_failure(&mut self.read_backoff, WELCOME_BACKOFF);
                 }
             }
-            (Step::ReadEntry { .. } | Step::ClaimEntry | Step::ReplaceSecret, Some(value)) => {
+            (
+                Step::ReadEntry { .. }
+                | Step::CheckLog
+                | Step::ClaimEntry
+                | Step::ClaimCopy
+                | Step::ReplaceSecret,
+                Some(value),
+            ) => {
                 self.has_won_slot |= self.claimed_value.take().as_ref() == Some(&value);
                 context.timers.stop(Timer::UnexplainedSeal);
                 return roster.apply_value(&value, identities, database);
@@ -317,7 +397,15 @@ impl Membership {
                     context.record_failure(&mut self.read_backoff, FULL_GROUP_BACKOFF);
                 }
             }
-            (Step::ClaimEntry | Step::ReplaceSecret, None) => {}
+            (Step::CheckLog, None) => {
+                // An earlier claim that has not arrived is abandoned.
+                self.claimed_value = None;
+                if self.log_state == LogState::Lost {
+                    (context.timers).start(Timer::UnexplainedSeal, UNEXPLAINED_SEAL_TIMEOUT);
+                    context.record_failure(&mut self.log_check_backoff, UNEXPLAINED_SEAL_BACKOFF);
+                }
+            }
+            (Step::ClaimEntry | Step::ClaimCopy | Step::ReplaceSecret, None) => {}
             (Step::SealMailboxes, _) => {
                 let epoch = roster.get_epoch().expect("the device is in a group");
                 let welcome = roster.build_welcome(&Epoch::load(epoch, database)?, database)?;
@@ -353,6 +441,25 @@ pub(crate) fn find_blocking_original(roster: &Roster, identities: &Identities) -
         && roster.is_member(original_id)
         && roster.iterate_members().count() >= MAX_GROUP_DEVICES;
     is_blocking.then_some(original_id)
+}
+
+/// Returns the reads of the entry that began the current epoch, of its members' tokens, and last of the next slot.
+fn build_log_check(roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
+    let database = &mut context.database;
+    let epoch = Epoch::load(
+        roster.get_epoch().expect("the device is in a group"),
+        database,
+    )?;
+    let transition = roster.load_transition(epoch.number, database)?;
+    let mut requests = transition.map_or_else(Requests::default, |first| first.build_read().0);
+    for (device_id, _) in roster.iterate_members() {
+        let cell_ids = Vec::new();
+        let address = roster.derive_address(&epoch, device_id);
+        requests.push(&address, WriteOperation::Inspect { cell_ids });
+    }
+    let address = roster.get_next_slot(database)?.get_address();
+    requests.push(&address, WriteOperation::ReadSlot);
+    Ok(requests)
 }
 
 /// Returns the seals of every mailbox of `epoch`.

@@ -91,12 +91,12 @@ impl Components {
 
     /// Lists the members whose answer, or whose removal, would let this device continue.
     pub fn list_silent_members(&mut self, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
-        let Some(group) = &self.group else {
-            return Ok(Vec::from_iter(self.find_blocking_original()));
-        };
         if let Some(silent_ids) = self.list_awaited_sealers() {
             return Ok(silent_ids);
         }
+        let Some(group) = &self.group else {
+            return Ok(Vec::from_iter(self.find_blocking_original()));
+        };
         let completeness = &self.completeness;
         let mut silent_ids = match self.has_blocked_deletions() || self.adder_wait.is_some() {
             true => Vec::new(),
@@ -122,8 +122,11 @@ impl Components {
         Ok(silent_ids)
     }
 
-    /// Lists the members that this device awaits because its epoch is sealed without an entry, if it does.
+    /// Lists the members that this device awaits because the relay may have lost the next entry, if it does.
     fn list_awaited_sealers(&self) -> Option<Vec<DeviceId>> {
+        if self.membership.is_log_lost() {
+            return Some(self.roster.iterate_members().map(|(id, _)| id).collect());
+        }
         let ids = (self.membership.is_seal_unexplained()).then(|| self.list_possible_sealers());
         ids.filter(|ids| !ids.is_empty())
     }
@@ -134,6 +137,7 @@ impl Components {
             Some(_) => (self.completeness)
                 .find_wait_cause(self.reassembly.head_requests.has_any_gap())
                 .or(self.adder_wait.as_ref().map(|_| WaitCause::History)),
+            None if self.membership.is_log_lost() => Some(WaitCause::RelayDataLoss),
             None => self.find_blocking_original().map(|_| WaitCause::FullGroup),
         }
     }
