@@ -22,7 +22,13 @@ Nothing that the device stores before the copy differs, and nothing later reache
 
 An independent model upheld this for snapshots, and refuted it for a detected copy, whose wait a forced removal of its own ID would end. That wait was the behavior before 20.151, and stopped each moved directory on a healthy relay.
 
-**Fix on the relay.** The relay can decide it. A group that starts from the initial map records a loss in every shard, if a node's state directory says that it has served, or the operator has run `recover`. That leaves
-only an operator who replaces all machines and runs `form`, which states that the cluster is new. That case is open for a detected copy. The cost is that of a loss notice, in every shard and for good.
+**Fix on the relay.** The relay can decide it. A group that starts from the initial map records a loss in every shard, if a node's state directory says that it has served, or the operator has run `recover`. So does `form`, if the operator's directory has seen the cluster formed, which deletes its marker `unformed`. The cost is that of a loss notice, in every shard and for good.
 
-**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` erases the disks or the machines, and `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.
+**What remains.** All machines are replaced, and `form --no-other-nodes` runs in a copy of the operator's directory from before the first `form`. The nodes, that directory and the device then have the bytes of a new cluster's first `form` from a copy, which is the documented way under Kubernetes. Both remedies would act on that case too:
+
+| Remedy | Effect on a new cluster |
+|---|---|
+| Each `form --no-other-nodes` records a loss. | Every new device takes its first epoch for doubted, which discards more deletions of removed devices ([49.1](bug-49.1-headless-remover.md)). |
+| A detected copy of a founder gets no `sent` until it has added a device. | [20.151](bug-20.151-moved-founder-reports-a-loss.md) returns. |
+
+**Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` erases the disks or the machines, and is an expected failure if the operator's directory returns too. `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.

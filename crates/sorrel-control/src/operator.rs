@@ -38,6 +38,7 @@ pub struct Operator {
     client: Client,
     seeds: Vec<MemberConfig>,
     may_lack_nodes: bool,
+    has_served: bool,
 }
 
 /// Why an operation failed.
@@ -102,6 +103,7 @@ impl Operator {
             client,
             seeds,
             may_lack_nodes: false,
+            has_served: false,
         }
     }
 
@@ -113,6 +115,12 @@ impl Operator {
             may_lack_nodes,
             ..self
         }
+    }
+
+    /// With `has_served`, the cluster was formed before. [`Self::form_cluster`] then records a loss in every shard.
+    #[must_use]
+    pub fn set_has_served(self, has_served: bool) -> Self {
+        Self { has_served, ..self }
     }
 
     /// Asks every node for its status. A replica that does not answer makes the result unhealthy.
@@ -336,7 +344,7 @@ impl Operator {
             }
             if is_late || absent_ids.is_empty() {
                 match self
-                    .request_recovery(&absent_ids, &BTreeSet::new(), false)
+                    .request_recovery(&absent_ids, &BTreeSet::new(), self.has_served)
                     .await
                 {
                     // A node has started or stopped since the survey, or the new group is still busy.

@@ -4,6 +4,8 @@
 //! the operator's directory. The one that `create` wrote has a marker until it has seen the cluster
 //! formed, which no copy can use. Any other needs the operator's statement that no other node runs, and
 //! so does that one after [`MARKER_LIFETIME`], because its volume may have returned to a snapshot.
+//!
+//! A directory without the marker has seen the cluster formed, so new nodes have lost its data.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -34,6 +36,7 @@ impl Layout {
         has_no_other_nodes: bool,
     ) -> Result<BTreeSet<NodeId>> {
         let operator = self.build_forming_operator(has_no_other_nodes)?;
+        let operator = operator.set_has_served(!self.get_marker_file().exists());
         let result = operator.form_cluster(grace_period).await;
         let absent_ids = result.map_err(explain_error)?;
         self.mark_as_formed();
@@ -51,8 +54,9 @@ impl Layout {
 
     pub fn mark_as_formed(&self) {
         let path = self.get_marker_file();
-        if self.is_unformed()
-            && let Err(error) = ignore_not_found(std::fs::remove_file(&path))
+        // A copy may be read-only, and its marker permits nothing.
+        if let Err(error) = ignore_not_found(std::fs::remove_file(&path))
+            && self.is_unformed()
         {
             print_note(format_args!("warning: cannot delete {path:?}: {error}"));
         }
