@@ -51,7 +51,7 @@ impl Oracle {
     }
 
     /// Requires that `device`, which reports `blob` as `sent`, has not uploaded it into an epoch whose seals the
-    /// relay had lost. A backup of one of its members may deny the later epochs.
+    /// relay had lost, unless [`Self::may_deny_later_epochs`].
     pub(super) fn check_sending_epoch(
         &self,
         device: DeviceHandle,
@@ -62,10 +62,21 @@ impl Oracle {
             && self.get_epoch(device) < Some(self.last_wipe_epoch)
             && !self.log.is_forked
             && !self.has_unreported_relay_loss
-            && !(self.list_roster(device).into_iter()).any(|id| self.has_copies(id));
+            && !self.may_deny_later_epochs(device);
         (!is_ended)
             .then_some(())
             .ok_or(Violation::SentInEndedEpoch { device, blob })
+    }
+
+    /// Returns whether each member has an installation that knew no later epoch than that of `device` at the last
+    /// wipe. For the author of the next entry, that is a backup or a clone.
+    fn may_deny_later_epochs(&self, device: DeviceHandle) -> bool {
+        let epoch = self.get_epoch(device);
+        self.list_roster(device).into_iter().all(|id| {
+            let installations = self.identities[&id].installations.keys();
+            let mut epochs = installations.map(|other| self.installations[other.0].wipe_epoch);
+            epochs.any(|wipe_epoch| wipe_epoch <= epoch)
+        })
     }
 
     /// Returns whether `device` may withhold `sent`, and reports a `wait_cause` for that. Its roster must list a member
@@ -143,7 +154,7 @@ impl Oracle {
         roster.into_keys().collect()
     }
 
-    fn read_branch(&mut self, device: DeviceHandle) -> Branch {
+    pub(super) fn read_branch(&mut self, device: DeviceHandle) -> Branch {
         let (mailboxes, mut branch) = (self.inspect(device).list_mailbox_ids(), Branch::new());
         for (epoch, owner_id, mailbox_id) in mailboxes.expect("the disk is intact") {
             branch
