@@ -34,7 +34,7 @@ The narrowed rules accept 310 real groups of `dormant_deletions` and `family_del
 | A quarantined deletion that was signed after the recovery | No seed needed it. It stays, because a backup can recover later. |
 | `awaits_abandoned_member` lets a recovering sender stay `queued` or sign no deletion. | Justified by [33.5](../bugs/bug-33.5-abandonment-gives-sent-in-ended-epoch.md): a wait replaces a wrong `sent`. |
 | `may_lack_replacement`; unsent deletions in archives | Justified by the [archive's invariant](../../docs/protocol/deletion.md#archives). It needs a new blob that the restore lacks. |
-| `has_lost_removal`, `check_sending_epoch` | Limits of new rules, as in the fault model. The second exempts a group with any copy, which is wider than a snapshot from before a change. |
+| `has_lost_removal`, `check_sending_epoch` | Limits of new rules, as in the fault model. The second exempted a group with any copy. **Narrowed** to a group in which each member that knew a later epoch at the loss also has an installation that did not. |
 | `record_unforced_removal`, `can_complete_deferral` | Justified by 65.2 and 67.1, with tests of their limits. |
 
 ## Relay, planner and others
@@ -44,7 +44,7 @@ The narrowed rules accept 310 real groups of `dormant_deletions` and `family_del
 | Deadlines of nodes pause while any CPU has a backlog. | Only under the new fault `slow-cpu`, and no safety check or deadline of a client pauses. Without it 1 of 280 seeds failed (75001212, a write without an answer for 10 s). That was [85.1](../bugs/bug-85.1-forwarded-write-has-no-deadline.md). **Narrowed** to the node that has the backlog. |
 | `find_possible_move`, `lacks_successor` | Justified by the [zone rule](../../docs/control-plane.md). The first is looser than in 0.4.0 for a full node, whose shards no longer crowd a zone. The second repeats the planner's rule, so it cannot refute it. |
 | `test_rotation_sequences` repeats any failed step. | **Wider than its cause**, a stopped gateway's report. Its six seeds repeated none. The checks for leaked secrets have no retry. |
-| Upgrade tests of 0.1.0 omit `copied_directory`. | Justified by [33.7](../bugs/bug-33.7-old-backups-are-falsely-synced.md), and no blob may be missing. They accept any number of such entries, where the changelog states one. |
+| Upgrade tests of 0.1.0 omit `copied_directory`. | Justified by [33.7](../bugs/bug-33.7-old-backups-are-falsely-synced.md), and no blob may be missing. They accepted any number of such entries. **Narrowed** to exactly one, as the changelog states. |
 | `offload.rs` | A new test, and no exemption. It checks the boundary at a configured 80%, and not at the default 70%. |
 | `workloads/`, the workload checker | At least as strict. |
 | The fault model | No new wrong answer in bold, except a process that is resumed twice, which is the remainder of the row on clones. |

@@ -212,8 +212,11 @@ def decode_blobs(events: Iterable[Event]) -> list[bytes]:
 
 
 def omit_snapshot_report(inbox: Iterable[Event]) -> list[Event]:
-    """Omits the entry of a device of 0.1.0 that was confirmed before every member had answered."""
-    return [event for event in inbox if event.get("cause") != "copied_directory"]
+    """Omits the one `copied_directory` entry of a synced device of 0.1.0 or 0.2.0."""
+    events = list(inbox)
+    reports = select_events(events, "lost", cause="copied_directory")
+    assert len(reports) == 1, reports
+    return [event for event in events if event not in reports]
 
 
 def assert_complete_or_told(
@@ -228,7 +231,7 @@ def assert_complete_or_told(
 
     require(wait_until(has_drained_mailbox, SETUP_TIMEOUT_S), results[-1].stderr)
     inbox = parse_events(results[-1])
-    if omits_snapshot_report:
+    if omits_snapshot_report and results[-1].returncode == 0:
         inbox = omit_snapshot_report(inbox)
     missing_blobs = set(expected_blobs) - set(decode_blobs(inbox))
     lost_count = sum(

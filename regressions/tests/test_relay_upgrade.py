@@ -78,7 +78,11 @@ def test_upgrade_steps_keep_every_stored_blob(root, any_release, timeout_s):
     session = Session(laptop)
     assert wait_until(lambda: len(session.list_blobs()) >= len(blobs), timeout_s)
     assert session.list_blobs() == blobs
-    assert not session.list_events("lost")
+    # A device of 0.1.0 waits for its peer, and reports nothing until then.
+    if any_release.parent.name == "0.2.0":
+        session.require_event("synced")
+    expected_causes = ["copied_directory"] * (any_release.parent.name == "0.2.0")
+    assert [event["cause"] for event in session.list_events("lost")] == expected_causes
     # The nodes have recorded that they have served.
     cluster.erase_nodes(*cluster.nodes[:3])
     cluster.wait_until_healthy()

@@ -13,6 +13,7 @@ from harness.devices import (
     create_notes,
     decode_blobs,
     omit_snapshot_report,
+    select_events,
     sync_devices,
 )
 from harness.processes import MIB, require, require_condition, run_command, wait_until
@@ -408,7 +409,11 @@ def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
 
     cluster.upgrade_program()
 
-    assert_complete_or_told(backup if has_trigger else phone, NOTES, omits_snapshot_report=True)
+    device = backup if has_trigger else phone
+    assert_complete_or_told(device, NOTES, omits_snapshot_report=not has_trigger)
+    if has_trigger:
+        losses = select_events(device.receive_synced_inbox(), "lost")
+        assert [event["cause"] for event in losses] == ["import"]
 
 
 def create_group_with_headers(root, releases, variant, has_headers):

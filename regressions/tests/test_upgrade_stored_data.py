@@ -23,15 +23,15 @@ LARGE_BLOB_BYTES = 3 * MIB
 EVICTED_CELL_COUNT = 100
 
 
-def is_first_release(program: Path) -> bool:
-    return program.parent.name == "0.1.0"
+def has_snapshot_report(program: Path) -> bool:
+    return program.parent.name in ("0.1.0", "0.2.0")
 
 
 class Family:
     """A group whose laptop is dormant, and the blobs that its other members have sent."""
 
     def __init__(self, cluster: Cluster, release_after: str) -> None:
-        self.cluster, self.is_from_first_release = cluster, is_first_release(cluster.program)
+        self.cluster, self.has_snapshot_report = cluster, has_snapshot_report(cluster.program)
         # The import of 0.1.0 needs a second member that has met the laptop: the desktop.
         self.phone, self.tablet, self.desktop, self.laptop = create_group(
             cluster, "phone tablet desktop laptop", release_after
@@ -64,7 +64,7 @@ class Family:
 
     def assert_complete(self, inbox: list[Event]) -> None:
         """Asserts that `inbox` has each blob once and in its sender's order, and nothing else."""
-        if self.is_from_first_release:
+        if self.has_snapshot_report:
             inbox = omit_snapshot_report(inbox)
         for sender, expected_blobs in self.blobs_by_sender.items():
             blobs = decode_blobs(select_events(inbox, "blob", sender=sender))
@@ -141,7 +141,9 @@ def test_directory_keeps_its_id_inbox_outbox_and_keys(root: Path, any_release: P
             events = select_events(device.receive_inbox()[1], "blob", sender=expected_id)
             assert decode_blobs(events) == [sent_blob, queued_blob, b"later"]
     assert phone.get_id() == expected_id
-    inbox = omit_snapshot_report(inboxes[0][1]) if is_first_release(any_release) else inboxes[0][1]
+    inbox = (
+        omit_snapshot_report(inboxes[0][1]) if has_snapshot_report(any_release) else inboxes[0][1]
+    )
     for event, expected in zip(inbox, expected_inbox, strict=True):
         assert all(event[key] == expected[key] for key in ("cursor", "sender", "seq", "data"))
 

@@ -6,7 +6,7 @@
 //! | Module | Question |
 //! |---|---|
 //! | `heads` | Has a member named the last blob of every sender? |
-//! | `imports` | May the heads from release 0.1.0 be those of snapshots? |
+//! | `imports` | May the heads from release 0.1.0 or 0.2.0 be those of a backup? |
 //! | `recovery` | Has the relay lost this device's mailbox, and who has answered since? |
 //! | `restores` | May this storage be a backup that no token reveals? |
 //! | `verdicts` | What follows for `synced`, `sent` and the statuses? |
@@ -110,6 +110,7 @@ impl Completeness {
             self.record_possible_loss();
         }
         self.stored.lost_history = Some(LostHistory { epoch, cause });
+        self.take_import_report();
         history.append_lost_history(cause, database)
     }
 }

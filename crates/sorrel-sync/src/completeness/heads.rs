@@ -139,7 +139,7 @@ impl Completeness {
         {
             self.record_unproven_import(silent_ids);
             self.record_member_answer(peer_id);
-            if is_copy && self.unproven_import.is_none() {
+            if is_copy && self.describe_unproven_import().is_none() {
                 self.record_outdated_roster();
             }
         }
@@ -234,7 +234,9 @@ impl Completeness {
     }
 
     fn end_wait_for_heads(&mut self, heads: Heads) {
-        *self.unproven_import = None;
+        if self.unproven_import.is_some() {
+            self.record_unproven_import(BTreeSet::new());
+        }
         self.stored.heads = heads;
         self.settle_untraceable_copy();
     }

@@ -1,8 +1,9 @@
-//! Imported heads that no member could prove.
+//! Heads of releases 0.1.0 and 0.2.0, which no member can prove.
 //!
-//! Release 0.1.0 left no tokens, and a snapshot keeps its file's identity. So a group of one may be a snapshot from
-//! before an addition, and two devices that confirm each other may both be snapshots. A wait for the silent members
-//! could last 18 months, so such a device reports a loss of unknown size instead.
+//! Release 0.1.0 left no tokens, and a snapshot keeps its file's identity. So all devices that confirm each other may
+//! be snapshots, and lack the blobs of a silent or an unknown member. Release 0.2.0 stored no digest, so a copy of a
+//! running directory can cover the token of an ack whose blob it lacks. A wait could last 18 months, or never end, so
+//! each such device reports one loss of unknown size instead.
 
 use std::collections::BTreeSet;
 
@@ -17,9 +18,9 @@ const SNAPSHOT_REPORT: LostHistory = LostHistory {
     cause: LossCause::CopiedDirectory,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct UnprovenImport {
-    /// The members of version 1 that have not answered. Empty in a group of one.
+    /// The members of version 1 that have not answered.
     silent_ids: BTreeSet<DeviceId>,
     is_reported: bool,
 }
@@ -34,15 +35,14 @@ impl UnprovenImport {
 }
 
 impl Completeness {
-    /// The heads count as known, although `silent_ids` or unknown members may have sent further blobs.
+    /// The heads may lack blobs of `silent_ids` or of unknown members. A second call makes no second report due.
     pub fn record_unproven_import(&mut self, silent_ids: BTreeSet<DeviceId>) {
-        *self.unproven_import = Some(UnprovenImport::new(silent_ids));
+        self.unproven_import.get_or_insert_default().silent_ids = silent_ids;
     }
 
     /// Only possible copies have confirmed this copy, so all may be from before an addition. Each later device
     /// inherits the report.
     pub(super) fn record_outdated_roster(&mut self) {
-        self.record_unproven_import(BTreeSet::new());
         self.stored.lost_history.get_or_insert(SNAPSHOT_REPORT);
     }
 
@@ -53,8 +53,9 @@ impl Completeness {
 
     /// A full status of `peer_id` has named all that it has.
     pub fn record_member_answer(&mut self, peer_id: DeviceId) {
-        (self.unproven_import)
-            .take_if(|import| import.silent_ids.remove(&peer_id) && import.silent_ids.is_empty());
+        if let Some(import) = &mut *self.unproven_import {
+            import.silent_ids.remove(&peer_id);
+        }
     }
 
     /// Returns the report that a device inherits with these heads, until each silent member has answered.

@@ -165,7 +165,7 @@ impl Completeness {
     }
 
     /// The mailboxes are drained, so their tokens would have revealed a restore. An untraceable copy or an
-    /// unproven import that waits for no member tells the app.
+    /// unproven import that waits for no member tells the app. A recovery ends with its own report.
     pub fn handle_drain(
         &mut self,
         history: &mut History,
@@ -175,7 +175,8 @@ impl Completeness {
             self.stored.restore = RestoreState::None;
         }
         if matches!(self.stored.heads, Heads::Known)
-            && (self.settle_untraceable_copy() | self.take_import_report())
+            && (self.settle_untraceable_copy()
+                | (!self.is_recovering() && self.take_import_report()))
         {
             history.append_lost_history(LossCause::CopiedDirectory, database)?;
         }

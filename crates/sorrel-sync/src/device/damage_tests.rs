@@ -126,9 +126,8 @@ fn refuses_version_2_entries_of_two_commits() {
     }
 }
 
-/// Known issue 33.7.
+/// Bug 33.7.
 #[test]
-#[should_panic(expected = "synced without a blob")]
 fn version_2_copy_with_only_a_later_token_counter_is_not_falsely_synced() {
     let (mut relay, entries) = create_pair();
     let mut torn_entries = entries[1].clone();

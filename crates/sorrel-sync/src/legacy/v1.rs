@@ -371,9 +371,7 @@ impl Import {
         if inputs.identities.get_all().len() > 1 || outcome.has_relay_loss {
             inputs.completeness.discard_imported_heads();
         }
-        if peer_ids.is_empty() {
-            inputs.completeness.record_unproven_import(BTreeSet::new());
-        }
+        inputs.completeness.record_unproven_import(BTreeSet::new());
         for peer_id in peer_ids {
             inputs.completeness.await_confirmation(peer_id);
         }

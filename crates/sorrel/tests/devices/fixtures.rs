@@ -194,16 +194,17 @@ async fn run_key_rotation_step(directory: &Path, step: &str) {
     assert!(output.status.success(), "{output:?}");
 }
 
-/// Waits for `blob_count` blobs, and returns them with their numbers. Both devices of the fixture are copies,
-/// which may be from before an addition, so the inbox may also have one report of that.
-async fn wait_for_blobs(client: &Client, blob_count: usize) -> Vec<(u64, Bytes)> {
-    let mut entries = wait_for_entries(client, blob_count).await;
+/// Waits for `blob_count` blobs and `report_count` entries with `CopiedDirectory`, and returns the blobs with their
+/// numbers. Both devices of the fixture are copies, so each device of the group gets one when it is first `synced`.
+async fn wait_for_blobs(
+    client: &Client,
+    blob_count: usize,
+    report_count: usize,
+) -> Vec<(u64, Bytes)> {
+    let mut entries = wait_for_entries(client, blob_count + report_count).await;
     let cause = LossCause::CopiedDirectory;
-    let is_report = |entry: &InboxEntry| entry.content == InboxContent::LostHistory { cause };
-    if let Some(index) = entries.iter().position(is_report) {
-        entries = wait_for_entries(client, blob_count + 1).await;
-        entries.remove(index);
-    }
+    let is_report = |entry: &mut InboxEntry| entry.content == InboxContent::LostHistory { cause };
+    assert_eq!(entries.extract_if(.., is_report).count(), report_count);
     Vec::from_iter(entries.into_iter().map(|entry| match entry.content {
         InboxContent::Blob { seq, data, .. } => (seq, data),
         content => panic!("expected a blob, found content={content:?}"),
@@ -223,13 +224,13 @@ async fn run_deployment(directory: &Path) {
     // The phone is still closed, so it cannot repair what the relay has lost.
     let laptop = open_device(directory, ENCRYPTED_DEVICE, &cluster).await;
     assert_eq!(
-        wait_for_blobs(&laptop, 3).await,
+        wait_for_blobs(&laptop, 3, 0).await,
         number_blobs(&phone_blobs[..3])
     );
     let phone = open_device(directory, PLAIN_DEVICE, &cluster).await;
     let mut expected = number_blobs(&phone_blobs);
-    assert_eq!(wait_for_blobs(&laptop, 5).await, expected);
-    assert_eq!(wait_for_blobs(&phone, 1).await, [(1, LAPTOP_BLOB)]);
+    assert_eq!(wait_for_blobs(&laptop, 5, 1).await, expected);
+    assert_eq!(wait_for_blobs(&phone, 1, 1).await, [(1, LAPTOP_BLOB)]);
     for (client, last_seq) in [(&phone, 5), (&laptop, 1)] {
         run_with_timeout(client.wait_until_delivered(last_seq))
             .await
@@ -266,7 +267,7 @@ async fn run_deployment(directory: &Path) {
         .add_device(tablet.get_link_code().unwrap())
         .await
         .unwrap();
-    let mut blobs = wait_for_blobs(&tablet, 6).await;
+    let mut blobs = wait_for_blobs(&tablet, 6, 1).await;
     expected.push((1, LAPTOP_BLOB));
     blobs.sort();
     expected.sort();
@@ -303,11 +304,11 @@ async fn upgrades_version_1_device_that_several_processes_open_at_once() {
     }
 }
 
-/// Returns the blobs in `events` as text, by sender.
-fn group_blobs(events: &[Value]) -> BTreeSet<Vec<String>> {
-    // Devices of 0.1.0 that confirm each other beside a silent member report that they may be snapshots.
-    let is_loss = |event: &Value| event["event"] == "lost" && event["cause"] != "copied_directory";
-    assert!(!events.iter().any(is_loss));
+/// Returns the blobs in `events` as text, by sender. A synced device of 0.1.0 has a `report_count` of 1.
+fn group_blobs(events: &[Value], report_count: usize) -> BTreeSet<Vec<String>> {
+    let losses = events.iter().filter(|event| event["event"] == "lost");
+    let causes = Vec::from_iter(losses.map(|event| &event["cause"]));
+    assert_eq!(causes, vec!["copied_directory"; report_count]);
     let mut blobs = BTreeMap::<_, Vec<_>>::new();
     for event in events {
         for (_, data) in decode_blobs(std::slice::from_ref(event)) {
@@ -362,23 +363,23 @@ async fn upgrades_version_1_group_whose_changes_wait_in_mailboxes() {
     (dormant_device.wait_for_event(json!({"event": "waiting", "missing": 1}))).await;
     let mailbox_blobs = ["before the removal", "from the added device"];
     let mut expected_blobs = BTreeSet::from(mailbox_blobs.map(|text| vec![text.to_owned()]));
-    assert_eq!(group_blobs(&dormant_device.events), expected_blobs);
+    assert_eq!(group_blobs(&dormant_device.events, 0), expected_blobs);
     let mut holder = DeviceProcess::start(&paths[2]);
 
     let synced = json!({"event": "synced", "members": 4});
     dormant_device.wait_for_event(synced.clone()).await;
     expected_blobs.insert(vec!["evicted".into(), "stored".repeat(200)]);
-    assert_eq!(group_blobs(&dormant_device.events), expected_blobs);
+    assert_eq!(group_blobs(&dormant_device.events, 1), expected_blobs);
     holder.wait_for_event(synced).await;
     let queued = json!({"event": "blob", "sender": get_device_id(&paths[1]).await});
     holder.wait_for_event(queued).await;
     expected_blobs.insert(vec!["queued".into()]);
-    assert_eq!(group_blobs(&holder.finish().await), expected_blobs);
+    assert_eq!(group_blobs(&holder.finish().await, 1), expected_blobs);
     let expected_names = ["added", "founder", "holder", "sleeper"].map(String::from);
     for path in &paths[1..] {
         assert_eq!(list_member_names(path).await, expected_names.clone().into());
     }
     let events = removed.finish().await;
-    assert_eq!(group_blobs(&events), [vec!["evicted".into()]].into());
+    assert_eq!(group_blobs(&events, 0), [vec!["evicted".into()]].into());
     assert!(events.iter().all(|event| event["event"] != "sent"));
 }

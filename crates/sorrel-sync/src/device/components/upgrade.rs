@@ -42,23 +42,28 @@ impl Components {
         }
     }
 
-    /// Makes a report due if an earlier release has imported heads that no member has proven since. That release
-    /// has not stored whether they are a snapshot's. Like the other conversions, it writes nothing.
-    pub(super) fn convert_unproven_import(&mut self, database: &mut Database) -> StorageResult {
-        if !self.import.has_first_epoch(&self.roster) {
+    /// Makes a report due if an earlier release has imported the heads, or if they are from `version` 2. Neither
+    /// stores whether they are a backup's. Like the other conversions, it writes nothing.
+    pub(super) fn convert_unproven_import(
+        &mut self,
+        version: u32,
+        database: &mut Database,
+    ) -> StorageResult {
+        let is_imported = self.import.has_first_epoch(&self.roster);
+        let may_be_torn =
+            version == 2 && self.completeness.has_heads() && !self.import.is_running();
+        if !is_imported && !may_be_torn {
             return Ok(());
         }
         let silent_ids = BTreeSet::from_iter(self.peers.iterate_peer_ids().filter(|&id| {
-            self.roster.was_member(id, 0) && self.peers.get_inventory_epoch(id).is_none()
+            is_imported
+                && self.roster.was_member(id, 0)
+                && self.peers.get_inventory_epoch(id).is_none()
         }));
-        if !silent_ids.is_empty() || self.roster.iterate_members_of(0).count() == 1 {
-            let value = codec::encode(&Some(UnprovenImport::new(silent_ids)));
-            let key = Key::from(Singleton::UnprovenImport).to_vec();
-            database.converted_entries.insert(key, value.into());
-            self.completeness
-                .transfer_state(database, Direction::Load)?;
-        }
-        Ok(())
+        let value = codec::encode(&Some(UnprovenImport::new(silent_ids)));
+        let key = Key::from(Singleton::UnprovenImport).to_vec();
+        database.converted_entries.insert(key, value.into());
+        self.completeness.transfer_state(database, Direction::Load)
     }
 
     /// Ends the reads that a full status of `sender` makes needless.

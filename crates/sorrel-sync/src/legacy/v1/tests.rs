@@ -66,14 +66,16 @@ fn sign_removal_with_head(author: &Identity, target: &Identity, head: Position) 
     Entry::sign(author, Change::Remove(cutoff))
 }
 
-/// The entry of a device that may be a snapshot, and is `synced` without every member's answer.
+/// The entry of each imported device, which may be a snapshot.
 const SNAPSHOT_REPORT: InboxContent = InboxContent::LostHistory {
     cause: crate::LossCause::CopiedDirectory,
 };
 
 fn list_entries_except_snapshot_report(process: &mut TestDevice) -> Vec<InboxContent> {
-    let contents = process.list_inbox().into_iter();
-    Vec::from_iter(contents.filter(|content| *content != SNAPSHOT_REPORT))
+    let mut contents = process.list_inbox();
+    let reports = contents.extract_if(.., |content| *content == SNAPSHOT_REPORT);
+    assert_eq!(reports.count(), 1);
+    contents
 }
 
 #[test]

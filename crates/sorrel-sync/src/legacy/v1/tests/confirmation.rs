@@ -216,10 +216,12 @@ fn backup_from_before_first_addition_reports_cells_of_unknown_member() {
 
         let mut backup = upgrade_device(relay, &founder, &entries[..1]);
 
-        let expected_report = is_backup_first.then_some(InboxContent::LostHistory {
-            cause: crate::LossCause::Import,
-        });
-        assert_eq!(backup.list_inbox(), Vec::from_iter(expected_report));
+        let cause = crate::LossCause::Import;
+        let expected_report = match is_backup_first {
+            true => InboxContent::LostHistory { cause },
+            false => SNAPSHOT_REPORT,
+        };
+        assert_eq!(backup.list_inbox(), [expected_report]);
     }
 }
 
@@ -242,14 +244,10 @@ fn two_devices_confirm_each_other_beside_a_dormant_member_unless_both_are_copies
         );
         let mut sender = upgrade_device(relay, &sender, &entries);
         relay.run_devices(&mut [&mut first, &mut second, &mut sender]);
-        for process in [&mut first, &mut second] {
+        for process in [&mut first, &mut second, &mut sender] {
             assert!(is_synced(process));
-            assert_eq!(
-                process.list_inbox(),
-                Vec::from_iter(has_original.then_some(SNAPSHOT_REPORT))
-            );
+            assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
         }
-        assert_eq!(sender.list_inbox(), []);
     }
 }
 
@@ -271,6 +269,34 @@ fn copies_from_before_an_addition_report_a_loss_and_add_that_member() {
     first_copy.device.request_sync();
 
     assert_one_group(relay, &mut [&mut added, &mut first_copy, &mut second_copy]);
+}
+
+/// Bug 73.6. They cannot differ from a pair that has never added a device.
+#[test]
+fn snapshots_from_before_an_addition_report_a_loss_once_and_can_add_that_member() {
+    let ([first, second, third], relay) = ([1, 2, 3].map(create_identity), &mut Default::default());
+    let mut entries = found_group(&[&first, &second]);
+    let [mut first_snapshot, mut second_snapshot] =
+        [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
+    relay.run_devices(&mut [&mut first_snapshot, &mut second_snapshot]);
+    for process in [&mut first_snapshot, &mut second_snapshot] {
+        assert!(is_synced(process));
+        assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
+    }
+
+    entries.push(sign_add(&second, &third));
+    let mut added = upgrade_device(relay, &third, &entries);
+    let code = added.device.get_link_code().unwrap();
+    first_snapshot.device.add_device(&code, true).unwrap();
+
+    assert_one_group(
+        relay,
+        &mut [&mut added, &mut first_snapshot, &mut second_snapshot],
+    );
+    assert_eq!(
+        list_entries_except_snapshot_report(&mut first_snapshot).len(),
+        1
+    );
 }
 
 /// Bug 33.7. All three may be snapshots that lack the blobs of the dormant member.
@@ -299,7 +325,7 @@ fn passes_snapshot_report_on_until_the_dormant_member_has_answered() {
         }
     }
 
-    for process in &mut processes[..3] {
+    for process in &mut processes {
         assert_eq!(process.list_inbox(), [SNAPSHOT_REPORT]);
     }
 }
@@ -342,14 +368,14 @@ fn serves_new_device_without_confirming_it_and_reports_forced_removal() {
 }
 
 #[test]
-fn reports_no_loss_if_every_member_answers_without_heads() {
+fn reports_no_further_loss_if_every_member_answers_without_heads() {
     let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
     let mut founder = upgrade_device(relay, &founder, &found_group(&[&founder, &added]));
     let mut added = upgrade_device(relay, &added, &[]);
 
     assert_one_group(relay, &mut [&mut founder, &mut added]);
 
-    assert_eq!(founder.list_inbox(), []);
+    assert_eq!(founder.list_inbox(), [SNAPSHOT_REPORT]);
     assert_eq!(added.list_inbox().len(), 1);
 }
 
