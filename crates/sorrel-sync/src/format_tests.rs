@@ -193,7 +193,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<base::timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
-        Singleton::EarlierSalts => Fixtures::assert_samples::<BTreeMap<DeviceId, Secret>>,
+        Singleton::EarlierSalts => {
+            Fixtures::assert_samples::<history::earlier_salts::StoredEarlierSalts>
+        }
         Singleton::DueTicketLookups => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::PressuredOwners => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::HandoverCalls => {

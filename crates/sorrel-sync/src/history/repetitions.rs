@@ -24,8 +24,10 @@ impl History {
     ) -> StorageResult<Option<BlobId>> {
         let (id, mut first_id) = (BlobId::from(record.id), None);
         self.index_original_record(record, database)?;
-        if self.aliases.get_alias(record.id).is_some() && roster.is_copy(id.sender) {
-            self.index_earlier_records(id.sender, roster, database)?;
+        if self.aliases.get_alias(record.id).is_some()
+            && (roster.is_copy(id.sender) || roster.has_copy(id.sender))
+        {
+            self.index_earlier_records(record, roster, database)?;
         }
         for hash in self.iterate_hashes(record, roster, database)? {
             let (ids, entry) = list_indexed_blobs(&hash, id.sender, roster, database)?;

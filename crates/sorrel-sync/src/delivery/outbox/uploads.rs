@@ -351,6 +351,7 @@ impl Outbox {
         let mut after_seq = None;
         while self.uploads[&peer_id].upload.has_room()
             && let Some(id) = self.find_next_blob(peer_id, last_id, inputs.history)
+            && !(inputs.history).is_upload_withheld(id, &mut context.database)?
         {
             if last_id
                 .replace(id)

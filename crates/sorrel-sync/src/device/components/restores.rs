@@ -4,7 +4,9 @@
 //! keeps its ID, and it and its recovering peers wait, until a member shows that the epoch is the last.
 
 use super::Components;
+use crate::base::database::Database;
 use crate::base::identity::DeviceId;
+use crate::base::record::BlobId;
 use crate::base::storage::StorageResult;
 use crate::completeness::TokenHistory;
 use crate::mailbox::reader::Source;
@@ -129,6 +131,35 @@ impl Components {
             self.iterate_awaited_originals(group)
                 .any(|id| id == group.own_id)
         })
+    }
+
+    /// Ends the wait of a copy's keyed blobs once it has those of its original. All mailboxes are drained.
+    pub(super) fn compare_original_blobs(
+        &mut self,
+        group: &Group,
+        database: &mut Database,
+    ) -> StorageResult {
+        if !self.history.awaits_original_blobs() || !self.completeness.has_heads() {
+            return Ok(());
+        }
+        // It may withhold the missing blobs in the same way, so both would wait for good.
+        let has_other_copy = group.iterate_peer_ids().any(|id| {
+            self.roster.get_holder_id(id) == group.own_holder_id && !self.identities.contains_id(id)
+        });
+        if self.history.lacks_original_blobs() && !has_other_copy {
+            return Ok(());
+        }
+        for stream in self.outbox.get_streams() {
+            for seq in stream.sent_seq + 1..=stream.get_head_seq(&self.history) {
+                let id = BlobId {
+                    sender: stream.sender,
+                    seq,
+                };
+                (self.history).sign_late_alias(id, &self.identities, &self.roster, database)?;
+            }
+        }
+        self.history.end_wait_for_original_blobs();
+        Ok(())
     }
 
     fn find_highest_seq(&self, author: DeviceId) -> u64 {
