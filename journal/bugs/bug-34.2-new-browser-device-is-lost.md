@@ -21,7 +21,7 @@
 
 **Attempt at the residual.** Only a permanent mirror is independent of the writeback. Commit 6ecebcbc kept it, and passed the test below. With 50 MiB stored, 300 sends then took 1.8 and 2.0 s instead of 0.9 and 1.1 s, `open` took 1.5 and 2.2 s instead of 0.7 and 0.8 s, and deleted blobs would stay in IndexedDB until each next opening. So it was reverted.
 
-**Second attempt.** Commit ATTEMPT kept the mirror too, and erased deleted blobs: each chunk of the database had its own key, and an opening copied only the chunks whose hashes differed. It passed the test below. On a busy machine, 300 sends took 2.9 to 3.3 s instead of 0.6 to 1.6 s, with twice the space. That cost would have been kept. But it caused a likelier loss. When a write to IndexedDB finds the disk full, Chromium 156 deletes all data of an origin that is not persistent: 8 of 8 devices were lost with their queued blobs, and 0 of 8 without the mirror. Two of three persistent ones did not open until there was space. The failed write is a page's only sign of a full disk. So it was reverted too. The first minute has the same risk, which the guide states.
+**Second attempt.** Commit 841800b5 kept the mirror too, and erased deleted blobs: each chunk of the database had its own key, and an opening copied only the chunks whose hashes differed. It passed the test below. On a busy machine, 300 sends took 2.9 to 3.3 s instead of 0.6 to 1.6 s, with twice the space. That cost would have been kept. But it caused a likelier loss. When a write to IndexedDB finds the disk full, Chromium 156 deletes all data of an origin that is not persistent: 8 of 8 devices were lost with their queued blobs, and 0 of 8 without the mirror. Two of three persistent ones did not open until there was space. The failed write is a page's only sign of a full disk. So it was reverted too. The first minute has the same risk, which the guide states.
 
 | Other option | Why it fails |
 |---|---|

@@ -18,4 +18,4 @@ left out, because blobs arrive in their sender's order. The last 8 are repeated 
 The app does not prune its inbox. That would save an entry per blob, but no call reads a peer's retained blob afterwards, so a lost notes directory could not be rebuilt.
 
 **Not in the tree.** This design, with the app's archive, is in 828fdbcb. It changes the app's blobs and database, which 0.4.0 has released, and adds options, so it was taken out again.
-The fix of [bug 31.8](../bugs/bug-31.8-note-edits-fill-mailbox.md) has only the rule for the named versions.
+The fix of [bug 31.8](../bugs/bug-31.8-note-edits-fill-mailbox.md) had only the rule for the named versions, which was reverted too: a backup can lack any of the earlier changes.

@@ -1,10 +1,12 @@
 """The notes app with many edits of one note, and with long names."""
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, decode_blobs
 from harness.notes import get_notes_directory, sync_notes, write_note
 
 
+@pytest.mark.known_issue("31.8")
 def test_small_edits_of_one_note_give_small_blobs(root, has_trigger):
     """The control spreads the edits over as many notes."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")

@@ -213,6 +213,34 @@ def test_restored_device_recreates_no_note_that_a_peer_removed(
     assert read_notes(laptop) == expected_notes
 
 
+@pytest.mark.parametrize("expected_notes", [{}, {"todo.md": "last"}], ids=["deleted", "edited"])
+def test_backup_replaces_a_note_after_pruned_edits(root, has_trigger, expected_notes):
+    """Bug 88.6. The control has fewer edits."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    write_note(laptop, "todo.md", "first")
+    for device in (laptop, phone):
+        sync_notes(device)
+    backup = laptop.copy_directory("backup")
+    replace_directory(get_notes_directory(laptop), get_notes_directory(backup))
+    for index in range(20 if has_trigger else 2):
+        write_note(phone, "todo.md", f"edit {index}")
+        sync_notes(phone)
+    for device in [laptop, phone] * 2:
+        sync_notes(device)
+    for device in (phone, laptop):
+        device.prune_inbox()
+    (get_notes_directory(phone) / "todo.md").unlink()
+    for name, text in expected_notes.items():
+        write_note(phone, name, text)
+    sync_notes(phone)
+
+    for device in [backup, phone, laptop] * 3:
+        sync_notes(device, "--timeout=15s", check=False)
+    sync_notes(backup)
+
+    assert read_notes(backup) == expected_notes
+
+
 def add_tablet_with_old_file(root, is_deferred):
     """The phone has pruned both versions of `todo.md`. If `is_deferred`, the laptop is offline."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")

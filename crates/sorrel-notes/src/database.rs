@@ -10,13 +10,11 @@ use crate::change::{Blob, Change, ChangeId, ContentHash, NotePath, hash_content,
 
 /// Most replaced versions that a new change names: 32 KiB.
 const MAX_REPLACED_COUNT: u32 = 1024;
-/// How many of them an earlier own change may have named too, for a recipient that has lost or deferred that one.
-const REPEATED_REPLACED_COUNT: u32 = 16;
-/// The most for a head that is sent to a group that may have none of its history: 4 MiB.
+/// The same for a head that is sent to a group that may have none of its history: 4 MiB.
 const MAX_RESENT_REPLACED_COUNT: u32 = 131_072;
 
 /// The entry at index `n` upgrades the schema from version `n`.
-const MIGRATIONS: [&str; 5] = [SCHEMA_V1, SCHEMA_V2, SCHEMA_V3, SCHEMA_V4, SCHEMA_V5];
+const MIGRATIONS: [&str; 4] = [SCHEMA_V1, SCHEMA_V2, SCHEMA_V3, SCHEMA_V4];
 const SCHEMA_V1: &str = "
     -- Every known change. `encoded` is NULL once another change names it as a parent.
     CREATE TABLE IF NOT EXISTS changes (
@@ -54,10 +52,6 @@ const SCHEMA_V4: &str = "
     CREATE TABLE IF NOT EXISTS restored_files (
         path TEXT PRIMARY KEY, content_hash BLOB, nonce BLOB NOT NULL
     ) STRICT;
-";
-const SCHEMA_V5: &str = "
-    -- A queued or sent own change names this version as replaced.
-    ALTER TABLE changes ADD COLUMN is_named INTEGER NOT NULL DEFAULT 0;
 ";
 
 /// What a file held when it was last read or written.
@@ -216,10 +210,9 @@ impl Database {
         {
             let id = self.insert_change(&change, false)?;
             self.mark_replaced(&change.path, &replaced_ids)?;
-            // A peer has sent the same change to the group, possibly with other replaced versions.
-            if cursor.is_some() && self.0.execute("DELETE FROM unsent WHERE id = ?", [id])? > 0 {
-                let statement = "UPDATE changes SET is_named = 0 WHERE path = ?";
-                self.0.execute(statement, [change.path.as_str()])?;
+            if cursor.is_some() {
+                // A peer has sent the same change to the group.
+                self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
             }
         }
         if let Some(cursor) = cursor {
@@ -309,11 +302,7 @@ impl Database {
         let mut heads = statement.query([])?;
         while let Some(row) = heads.next()? {
             let change = Change::decode(row.get_ref(0)?.as_blob()?)?;
-            self.queue_change(
-                &change,
-                MAX_RESENT_REPLACED_COUNT,
-                MAX_RESENT_REPLACED_COUNT,
-            )?;
+            self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
         }
         self.0.execute("DELETE FROM own_blobs", [])?;
         self.save_cursor(cursor)?;
@@ -379,10 +368,10 @@ impl Database {
     fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
         let (path, encoded) = (change.path.as_str(), change.encode()?);
         let id = change.compute_id()?;
-        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?, 0)";
+        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?)";
         let is_new = self.0.execute(insert, params![path, id, encoded])? > 0;
         if is_new && is_local {
-            self.queue_change(change, MAX_REPLACED_COUNT, REPEATED_REPLACED_COUNT)?;
+            self.queue_change(change, MAX_REPLACED_COUNT)?;
         }
         if let Some(content_hash) = hash_content(change.content.as_deref()) {
             let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?)";
@@ -395,7 +384,7 @@ impl Database {
     /// A version that has not arrived gets a row too, so that it never becomes a head.
     fn mark_replaced(&self, path: &NotePath, ids: &[ChangeId]) -> Result<()> {
         let mut statement = self.0.prepare_cached(
-            "INSERT INTO changes VALUES (?, ?, NULL, 0)
+            "INSERT INTO changes VALUES (?, ?, NULL)
              ON CONFLICT DO UPDATE SET encoded = NULL WHERE encoded NOT NULL",
         )?;
         for id in ids.iter().filter(|id| !is_nonce(id)) {
@@ -404,24 +393,16 @@ impl Database {
         Ok(())
     }
 
-    /// Queues the head `change` with the last `max_count` replaced versions of its note. Blobs arrive in their
-    /// sender's order, so beyond the last `repeated_count` it omits those that an earlier change has named.
-    fn queue_change(&self, change: &Change, max_count: u32, repeated_count: u32) -> Result<()> {
-        let path = change.path.as_str();
+    /// Queues the head `change` with the last `replaced_count` replaced versions of its note.
+    fn queue_change(&self, change: &Change, replaced_count: u32) -> Result<()> {
         let mut statement = self.0.prepare_cached(
-            "SELECT id, is_named FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
+            "SELECT id FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
         )?;
-        let rows = statement.query_map(params![path, max_count], |row| row.try_into())?;
-        let mut replaced_ids = Vec::new();
-        for (index, row) in (0..).zip(rows) {
-            let (id, is_named): (ChangeId, bool) = row?;
-            replaced_ids.extend((!is_named || index < repeated_count).then_some(id));
-        }
+        let rows = statement.query_map(params![change.path.as_str(), replaced_count], |row| {
+            row.get(0)
+        })?;
+        let mut replaced_ids: Vec<ChangeId> = rows.collect::<Result<_, _>>()?;
         replaced_ids.reverse();
-        self.0.execute(
-            "UPDATE changes SET is_named = 1 WHERE path = ? AND encoded IS NULL AND NOT is_named",
-            [path],
-        )?;
         let values = params![change.compute_id()?, Blob::encode(change, &replaced_ids)?];
         self.0
             .execute("REPLACE INTO unsent VALUES (?, ?)", values)?;

@@ -98,8 +98,8 @@ fn opens_version_1_database() {
 }
 
 #[test]
-fn opens_version_2_to_5_databases() {
-    for version in 2..=5 {
+fn opens_version_2_to_4_databases() {
+    for version in 2..=4 {
         let directory = copy_stored_directory(version);
         let database = Database::open(&directory.path().join(FILE_NAME)).unwrap();
 
