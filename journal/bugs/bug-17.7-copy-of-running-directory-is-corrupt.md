@@ -12,4 +12,6 @@ Open.
 during the copy of the database file itself still mixes two states. Opening that copy fails with a clear error.
 The copying program itself can fail with a missing file, because a process replaces `device.instance-N` at its first write.
 
+No opening can repair that copy: the pages that the checkpoint has added are in neither of its files. It would have to keep only the identity and continue as a restore, which would silently drop its queued blobs. That was not built.
+
 **Test.** `test_copy_of_a_running_directory_is_usable` in `regressions/tests/test_client_limits.py`, an expected failure.

@@ -20,7 +20,7 @@
 
 **Fix.** Its instance ID is random at each opening, and the storage says so. An opening is then an unchecked restore, which a drain of intact mailboxes rules out. Three differences from a moved directory keep plain use free of effects: a founder that opens before its first sync reports no `LostHistory`, a device without a token is marked as copied only if the relay has lost data, and an opening does not restart a recovery.
 
-**Cost.** One small write at the first connection of each opening. A browser that opens after any loss notice needs the answer of a member that does not recover. If all recover, they wait until it removes its own ID by force, or one changes the roster. A founder's backup from before its first sync has the case of [33.6](bug-33.6-data-loss-undoes-leave.md), without the `LostHistory`.
+**Cost.** One small write at the first connection of each opening. A browser that opens after any loss notice needs the answer of a member that does not recover. If all recover, they wait until it removes its own ID by force, which is the known issue [88.3](bug-88.3-browser-waits-for-its-own-id.md). A founder's backup from before its first sync has the case of [33.6](bug-33.6-data-loss-undoes-leave.md), without the `LostHistory`.
 
 **Tests.** `test_sent_blob_of_a_restored_browser_reaches_every_member`, and `browsers::*` in the simulator.
 
@@ -30,7 +30,7 @@
 
 **Cause.** A browser opens files only asynchronously and states no free space, and the reserve needed both.
 
-**Fix.** The host keeps `device.reserve` open. Without a figure, the reserve takes what fits, and a failed write tells a deletion to release it.
+**Fix.** The host keeps `device.reserve` open. Without a figure, a failed write tells a deletion to release it.
 
 **Cost.** 20 MiB for a database above 16 MiB. The deletion that finds the disk full fails once.
 

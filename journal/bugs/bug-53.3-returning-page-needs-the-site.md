@@ -16,4 +16,6 @@
 
 **Residual.** While the site is unreachable, a page that has used its spare keeps its worker. If it is then frozen again as the leader, and not cached, the other tabs wait until it resumes.
 
+No fix was built. A page gets no new worker without the site, and a frozen worker cannot close its files. Ending the last worker would only move the stall to that page: it could follow another tab, but not lead once that tab has closed, and showing it would no longer help. More spares only raise the count.
+
 **Tests.** `a page that resumes while the site is unreachable works, each time` and `followInbox outlasts a takeover that the storage fails`. For the residual, `test_leader_that_is_frozen_twice_without_its_site_ends_its_worker` is an expected failure.

@@ -59,6 +59,23 @@ def test_sent_blob_of_a_restored_browser_reaches_every_member(
     assert result != "sent" or b"note" in decode_blobs(laptop.receive_inbox(20)[1])
 
 
+@pytest.mark.known_issue("88.3")
+def test_page_that_opens_after_relay_data_loss_gets_sent(root, has_trigger, timeout_s):
+    """Both members are online. The control loses no relay data."""
+    profile = root / "profile"
+    cluster, phone = start_browser_pair(root, profile)
+    if has_trigger:
+        cluster.erase_all_nodes()
+
+    with Session(phone):
+        wait = f"{{ timeLimitMs: {timeout_s * 1000} }}"
+        send = f'await client.waitUntilSent(await client.send("note"), {wait}); return "sent";'
+        result = run_browser_device(profile, send)
+
+    require(result in ("sent", "timedOut"), f"result={result}")
+    assert result == "sent"
+
+
 @pytest.mark.parametrize("call", ["prune", "deleteBlobs"])
 def test_browser_frees_space_after_another_program_has_filled_the_disk(root, has_trigger, call):
     volume = root / "volume"
