@@ -1,4 +1,4 @@
-"""An unforced `leave` discards no deletion of a replaced blob."""
+"""A `leave` discards no deletion of a replaced blob."""
 
 import time
 
@@ -32,3 +32,17 @@ def test_leave_signs_the_batched_replacements(root, has_trigger):
     require(b"version 2" in blobs, "the tablet lacks the replacement")
     assert result.returncode == 0, result.stderr
     assert b"version 1" not in blobs
+
+
+def test_forced_leave_sends_the_batched_replacements(root, has_trigger):
+    """Bug 81.1. The tablet is dormant."""
+    phone, tablet = devices = create_group(Cluster(root).start_all(), "phone tablet")
+    blob_id = send_blob(phone, b"version 1", "--retain")
+    sync_devices(devices, 2)
+    send_blob(phone, b"version 2", "--retain", "--replaces", blob_id)
+    if not has_trigger:
+        phone.run_command("delete")
+
+    phone.run_command("leave", "--force", TIMEOUT_OPTION)
+
+    assert decode_blobs(tablet.receive_synced_inbox()) == [b"version 2"]

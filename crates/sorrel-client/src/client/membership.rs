@@ -22,6 +22,8 @@ enum Preparation {
     Sync,
     /// A sync, and the deletion of the blobs that wait as replaced.
     Departure,
+    /// A drain, and the upload of that deletion.
+    ForcedDeparture,
 }
 
 /// A roster change needs the relay, but no other device. Each call connects if the client is
@@ -69,7 +71,8 @@ impl Client {
         self.leave(false).await
     }
 
-    /// Removes this device from its group, whatever only it holds.
+    /// Removes this device from its group, whatever only it holds. If blobs wait as replaced, it first signs their
+    /// deletion, and waits up to 16 s until that is sent.
     pub async fn force_leave_group(&self) -> Result<(), ClientError> {
         self.leave(true).await
     }
@@ -138,8 +141,8 @@ impl Client {
             if let Preparation::Sync | Preparation::Departure = preparation {
                 self.flush_while_peers_answer(&sync).await?;
             }
-            if let Preparation::Departure = preparation {
-                self.deliver_batched_deletion().await?;
+            if let Preparation::Departure | Preparation::ForcedDeparture = preparation {
+                self.deliver_batched_deletion(preparation).await?;
             }
             let change_id = self.call_device(propose).await?;
             // Another process on the directory may finish it, so the stored state decides.
@@ -167,14 +170,19 @@ impl Client {
     }
 
     /// Signs the deletion of the blobs that wait as replaced. It is exclusive until a member acknowledges it, so this
-    /// waits up to [`DELETION_ACK_TIMEOUT`].
-    async fn deliver_batched_deletion(&self) -> Result<(), ClientError> {
+    /// waits up to [`DELETION_ACK_TIMEOUT`]. A forced departure waits only until it is sent or refused.
+    async fn deliver_batched_deletion(&self, preparation: Preparation) -> Result<(), ClientError> {
         let sign_deletion = |device: &mut SqliteDevice| {
             let last_blob = device.find_last_own_blob()?;
             // A device that cannot send gets its result from the leave itself.
             Ok(device.delete_blobs(&[]).is_ok() && device.find_last_own_blob()? != last_blob)
         };
         if !self.call_device(sign_deletion).await? {
+            return Ok(());
+        }
+        if let Preparation::ForcedDeparture = preparation {
+            // No failure of the deletion prevents a forced leave.
+            let _ = timeout(DELETION_ACK_TIMEOUT, self.wait_until_deleted()).await;
             return Ok(());
         }
         let acknowledgment =
@@ -184,7 +192,7 @@ impl Client {
 
     async fn leave(&self, is_forced: bool) -> Result<(), ClientError> {
         let preparation = if is_forced {
-            Preparation::Drain
+            Preparation::ForcedDeparture
         } else {
             Preparation::Departure
         };
