@@ -25,10 +25,10 @@ The narrowed rules accept 310 real groups of `dormant_deletions` and `family_del
 | Exemption | Verdict |
 |---|---|
 | `has_unrejected_removal` skips the dormant check. | It skipped 86 of 2,470, and all 86 pass without it. **Narrowed** to a request that is undecided on a directory in the current epoch. Skips are still not counted. |
-| `may_be_quarantined` | It also permitted `synced` with such history deferred: **narrowed**. The deferral itself is permitted after any wipe, which is wider than a running recovery. |
-| Late disclosure, a new rule | Any earlier wipe or rejected removal disabled it: **narrowed**. `has_copies` and `waived_ids` are the documented limits, but count copies of any time. |
+| `may_be_quarantined` | It also permitted `synced` with such history deferred: **narrowed**. The deferral itself was permitted after any wipe, and is now only until the device is `synced` again. |
+| Late disclosure, a new rule | Any earlier wipe or rejected removal disabled it: **narrowed**. `has_copies` and `waived_ids` are the documented limits, but count copies of any time. The exemption for the adder's copies is gone since. |
 | A `Duplicate` names a blob that is deleted anywhere. | **Narrowed** to a deletion that the device stores. |
-| `is_discarded_elsewhere` replaces `must_wait_for_author`. | Looser by design: pruned history is deferred whoever its author is. It is **wider than the manual** in accepting history below a lost range, which `notes` 75100296 needs. |
+| `is_discarded_elsewhere` replaces `must_wait_for_author`. | Looser by design: pruned history is deferred whoever its author is. It is **wider than the manual** in accepting history below a lost range, which `notes` 75100296 needs. [The manual was wrong](../bugs/bug-81.3-manual-omits-history-below-a-lost-range.md). |
 | Only a `sent` deletion must spread beside a dormant member. | Justified: so it is for blobs. No seed needed it. |
 | `has_late_stub` | Justified, and needs a deleted blob that this member has reported as lost. No seed needed it. |
 | A quarantined deletion that was signed after the recovery | No seed needed it. It stays, because a backup can recover later. |

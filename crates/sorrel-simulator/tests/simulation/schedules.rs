@@ -53,7 +53,7 @@ fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
 
 #[test]
 fn keeps_every_promise_with_backlogs_above_the_free_space() {
-    let summaries = run_seeds(0..40, Profile::SizedDisks);
+    let summaries = run_seeds(0..64, Profile::SizedDisks);
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 3000);
 }
 

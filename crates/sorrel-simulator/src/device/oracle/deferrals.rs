@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use sorrel_sync::DeviceId;
+use sorrel_sync::{DeviceId, WaitCause};
 
 use super::{BlobId, DeviceHandle, Oracle, Violation};
 
@@ -20,6 +20,8 @@ pub(super) struct Deferrals {
     open_seqs: BTreeSet<(DeviceId, u64)>,
     /// The blobs that only abandoned members could supply at some time after their deferral.
     abandoned_blobs: BTreeSet<BlobId>,
+    /// The deletions and the listed blobs that it has deferred while it lacked the heads.
+    headless_blobs: BTreeSet<BlobId>,
 }
 
 impl Deferrals {
@@ -77,8 +79,18 @@ impl Oracle {
     ) -> Result<(), Violation> {
         for seq in seqs.clone() {
             let blobs = self.blobs_by_seq.get(&(sender_id, seq)).cloned();
+            let status = self.inspect(device).get_status();
+            if status.expect("the disk is intact").wait_cause == Some(WaitCause::History) {
+                let mut blobs = blobs.clone().unwrap_or_default();
+                blobs.retain(|&blob| self.may_be_quarantined(blob, true));
+                (self.installations[device.0].app.deferrals.headless_blobs).extend(blobs);
+            }
+            // A device that is `synced` has ended its recovery.
+            let may_recover =
+                self.last_wipe_time >= self.get_app(device).synced_drain_start && self.has_had_wipe;
             let is_permitted = blobs.unwrap_or_default().into_iter().any(|blob| {
-                !self.get_app(device).seen_blobs.contains(&blob) && self.may_defer(device, blob)
+                !self.get_app(device).seen_blobs.contains(&blob)
+                    && self.may_defer(device, blob, may_recover)
             });
             let open_seqs = &mut self.installations[device.0].app.deferrals.open_seqs;
             if !is_permitted || !open_seqs.insert((sender_id, seq)) {
@@ -117,7 +129,8 @@ impl Oracle {
     /// Returns whether the inbox of `device` may continue after `blob`.
     pub(super) fn is_accounted_for(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         self.is_seen_or_lost(device, blob)
-            || self.is_reported_deferred(device, blob) && self.may_defer(device, blob)
+            || self.is_reported_deferred(device, blob)
+                && self.may_defer(device, blob, self.has_had_wipe)
     }
 
     /// Returns whether `device` has deferred `blob`, and may be `synced` without it.
@@ -141,20 +154,26 @@ impl Oracle {
         })
     }
 
-    fn may_defer(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
+    fn may_defer(&mut self, device: DeviceHandle, blob: BlobId, may_recover: bool) -> bool {
         self.is_abandoned_blob(device, blob)
-            || self.may_be_quarantined(blob)
+            || self.may_be_quarantined(blob, may_recover)
+            || self.is_deferred_without_heads(device, blob)
             || !self.is_recipient(self.get_device_id(device), blob)
                 && self.is_discarded_elsewhere(device, blob)
     }
 
-    /// Returns whether `blob` is a deletion or is listed by one, whose check may wait for a recovery or a drain.
-    pub(super) fn may_be_quarantined(&self, blob: BlobId) -> bool {
+    pub(super) fn is_deferred_without_heads(&self, device: DeviceHandle, blob: BlobId) -> bool {
+        (self.get_app(device).deferrals.headless_blobs).contains(&blob)
+    }
+
+    /// Returns whether `blob` is a deletion or is listed by one, whose check may wait for a drain, or with `may_recover`
+    /// for a recovery.
+    pub(super) fn may_be_quarantined(&self, blob: BlobId, may_recover: bool) -> bool {
         let record = &self.blobs[blob.0];
         let mut deletions =
             (record.deletions.iter().copied()).chain(record.listed_blobs.is_some().then_some(blob));
         deletions.any(|deletion| {
-            self.has_had_wipe
+            may_recover
                 || self
                     .log
                     .get_removal(self.blobs[deletion.0].sender_id)

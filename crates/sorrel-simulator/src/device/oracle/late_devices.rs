@@ -37,7 +37,6 @@ impl Oracle {
         let device_id = self.list_device_ids(device)[0];
         let is_binding = |addition: &Addition| {
             addition.deleted_blobs.contains(&blob)
-                && !self.has_copies(addition.adder_id)
                 && !addition.follows_relay_loss
                 && self.last_wipe_time < Some(addition.time)
                 && (self.list_remover_ids(addition.adder_id, self.now)).is_empty()
