@@ -12,8 +12,9 @@
 
 **A removed adder.** The quarantine discarded the adder's own deletions if it was removed before the new device woke, because a gap separated them from each acknowledged head. They now take effect if they have the digests of the reservation, which precedes the addition. That costs one slot read.
 
-**What remains.** In each case the new device has neither the deletion nor a running member with it, and an outdated member offers the blob. It sees the same if nobody has deleted that blob: the adder lacked the deletion, or 0.4.0 has left no digests. If the adder is removed during `add`, or the relay has lost its upload, the digests can show that a deletion is missing. But only a dormant member may have it, so the device would wait where it does not today. A backup has the blob in its own storage.
+**An adder that lacks the deletion.** This was called undecidable, and another model refuted that: the deleter's [markers](../decisions/deletion-quarantine.md#deletion-markers) show that a deletion is missing. Unless its adder has had the heads and no gap, a new device now reads them, and hides its inbox while it is `waiting` for records of that deleter. So it is never `synced` later than before, but its app gets the other blobs later. A marker does not say which blobs to withhold. The read costs one round trip.
 
-An independent check has refuted the first of those for authors of this release: their [deletion markers](../decisions/deletion-quarantine.md#deletion-markers) show that a deletion is missing. So that case is an open bug with a fix left to try: the new device reads those markers, and withholds the history until it has their deletions. It would then wait for a dormant member.
+**What remains.** A deleter of 0.4.0 leaves no marker, and the relay can lose one. An adder of 0.4.0 looks like one without deletions. A backup has the blob in its own storage, and a device with little free space must prune before it can drain.
+The first version also hid the inbox while the new device lacked the heads, which passed the test with a restored adder. But a restored phone beside a dormant laptop then gave its new device no blob at all, which is [87.2](bug-87.2-new-device-gets-no-blob.md). So a device whose epoch is not proven withholds nothing.
 
-**Test.** `new_device_gets_no_blob_whose_deletion_its_adder_lacks` is an expected failure. `new_device_applies_the_deletions_of_its_removed_adder`, `test_deletions_for_new_devices.py`, `deletion_transfers.rs` in the simulator's tests, and the oracle's rule "late disclosure". That rule now covers the deletions that the adder had, replacements included, instead of all explicit ones that were `sent`.
+**Test.** `new_device_gets_no_blob_whose_deletion_its_restored_adder_lacks` and `new_device_gets_no_deleted_blob_after_relay_data_loss` are expected failures. `new_device_gets_no_blob_whose_deletion_its_adder_lacks`, `new_device_awaits_no_deletion_that_was_never_uploaded`, `new_device_applies_the_deletions_of_its_removed_adder`, `test_deletions_for_new_devices.py`, `deletion_transfers.rs` in the simulator's tests, and the oracle's rule "late disclosure". That rule now covers the deletions that the adder had, replacements included, instead of all explicit ones that were `sent`.

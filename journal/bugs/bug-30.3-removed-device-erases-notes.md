@@ -9,6 +9,9 @@
 **Fix.** A received deletion waits in a quarantine until the device has proof that its author was a member when the group got it. [The decision](../decisions/deletion-quarantine.md) has the rule and the alternatives.
 
 **Cost.** One token write and one round trip per recipient and batch of deletions, and one more stored copy of each list for that time. During a recovery no deletion is signed or applied, so it waits for a dormant member like `sent`.
-[49.1](bug-49.1-headless-remover.md) has a further case. Members that run 0.4.0 still apply such a deletion, and pass it on.
+[49.1](bug-49.1-headless-remover.md) has a further case. 
+**A member of 0.4.0** applies such a deletion and forwards it, and the others took it for a witness. Now the remover stores its target's last number in the snapshot and on its disk, and [a higher one is void](../decisions/deletion-quarantine.md#members-of-040). That costs one slot read for the deletions of a former member.
 
-**Test.** `test_removed_deleters.py`, and `removed_deleters.rs` in the simulator's tests. The `deletion` profile has removed devices that go on deleting, and the oracle's rule "removed deleter".
+**Open.** Nothing can protect the member of 0.4.0 itself. A device that joins after the removal has no key of the snapshot. A remover of 0.4.0, without the heads, or after relay data loss does not know the number, and a dormant member cannot read it once the relay has lost the slot. In those cases the forwarded deletion looks like one that only the forwarder has got in time.
+
+**Test.** `test_removed_deleters.py`, whose laptop of 0.4.0 is an expected failure, and `removed_deleters.rs` in the simulator's tests. The `deletion` profile has removed devices that go on deleting, and the oracle's rule "removed deleter".

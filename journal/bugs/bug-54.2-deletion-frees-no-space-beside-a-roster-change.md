@@ -10,4 +10,6 @@
 
 **Cost.** One slot read in such a pass. A full device applies the deletion of a device that has left even if the members' heads lack it, unless a `remove` has claimed its snapshot. The deletion of a removed device still needs the space for a drain if that device or its remover runs 0.4.0, and a dropped blob follows the deletion.
 
-**Test.** `test_full_devices_after_roster_changes.py`, and `full_device_applies_the_deletion_of_a_former_member` in the simulator's tests.
+**Open** for those two. The dropped blob is the only link from the deletion to an acknowledged head, and 0.4.0 leaves no marker. Applying the deletion without that link would reopen [30.3](bug-30.3-removed-device-erases-notes.md).
+
+**Test.** `test_full_devices_after_roster_changes.py`, whose removed device of 0.4.0 is an expected failure, and `full_device_applies_the_deletion_of_a_former_member` in the simulator's tests.

@@ -6,6 +6,6 @@
 
 **Cause.** The adder's last status had overtaken the deletion. So the quarantine was empty when the device requested the drain that ends its wait, and it did not look again after that drain.
 
-**Fix.** The wait ends only if no deletion is blocked after the drain either.
+**Fix.** The wait ends only if no deletion is blocked after the drain either. That caused [87.2](bug-87.2-new-device-gets-no-blob.md), so the device now checks such deletions against its reservation.
 
-**Test.** `new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_quarantine` in the simulator's tests.
+**Test.** `new_device_without_heads_gets_the_blobs_of_its_adder_and_no_deleted_one` in the simulator's tests.

@@ -45,11 +45,24 @@ The first answer was to apply it, and to let an unmodified author check a token 
 | The removal returns only once every replica has the seal. | The cut-off node still stores the deletion. Only its name changes, to one from before the removal. |
 | **The author leaves a marker in a mailbox of its ID, and the remover copies the markers into a slot.** | Built. It needs no change of the relay or of a message. |
 
-The author keeps the markers of its last `sent` deletion and of the later ones, at most 32 of the relay's 64. Earlier deletions are proven by the hashes from a marked one. Each names the previous deletion, because a blob between them may be damaged, or too large for a full device. It reads the set before each write, because repair can restore replaced markers, and a full set silently drops new ones.
+The author keeps the markers of its last `sent` deletion, of the later ones, and of earlier undelivered ones up to a total of 15. Those are at most 32 of the relay's 64. Earlier deletions are proven by the hashes from a marked one. Each names the previous deletion, because a blob between them may be damaged, or too large for a full device. It reads the set before each write, because repair can restore replaced markers, and a full set silently drops new ones.
 A longer series has no markers for its middle, so a snapshot with 32 or more counts as absent. A thief gains nothing: he would have to write them while he may still delete.
 The remover claims the slot after its statuses, so that its heads still validate unmarked deletions. A recipient reads the slot only for a deletion that no status decides, and after its drain. An empty slot then proves that the deletion has arrived before the removal returned.
 
 **What stays undecided.** 0.4.0 leaves no marker. In one execution it has a deletion confirmed and is then removed by its backup. In the other it is removed first, and a cut-off node stores the same cells. The dormant member's mailbox, the log and the snapshot are equal, and the only other holder is the removed device, so no wait helps. The deletion is discarded, which erases nothing. The app gets `Lost` for its number if a later record is known.
+
+## Members of 0.4.0
+
+Such a member forwards whatever it has applied, so it is no witness, and a remover of 0.4.0 claims no snapshot.
+
+| Option | Why not |
+|---|---|
+| The first member of 0.5.0 that learns of the removal claims the snapshot. | A late snapshot has the markers that a thief has written since, and would admit deletions that the members' heads void today. After a leave of 0.4.0 it is empty, and would void `sent` ones. |
+| **Without a snapshot, read the markers, and void the deletions of a removed device that has none.** | Built. It admits nothing new. |
+| Distrust a sender that runs 0.4.0. | It is trusted again after its upgrade, and so is each new device that it has supplied. |
+| **The snapshot has the target's last number, and voids later deletions from any sender.** | Built. A void deletion is never stored. Every member counts as lacking it, so its gap becomes `Lost`. |
+
+The remover omits that number if it could be too low: without complete heads, after relay data loss, if a marker names a deletion that it lacks, or if another copy of the target may upload a queued deletion of that ID.
 
 ## Wrong guesses
 

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import threading
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import Any, Self
 
 from .cluster import Cluster
@@ -29,9 +30,12 @@ class Device:
     def __init__(self, cluster: Cluster, name: str, options: Sequence[str] = ()) -> None:
         self.cluster, self.name, self.options = cluster, name, options
         self.directory = cluster.root / name
+        # It overrides the program of the cluster.
+        self.program: Path | None = None
 
     def build_command(self, command: str, *arguments: object) -> list[str]:
-        words = [self.cluster.program, "device", command, "--dir", self.directory, *arguments]
+        program = self.program or self.cluster.program
+        words = [program, "device", command, "--dir", self.directory, *arguments]
         return [str(word) for word in words]
 
     def run_command(

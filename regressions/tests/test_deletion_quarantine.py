@@ -40,12 +40,17 @@ def test_sent_deletion_takes_effect_if_the_remover_lacks_it(root, has_trigger):
     )
 
 
-@pytest.mark.parametrize("runs_0_4_0", [False, True])
+@pytest.mark.parametrize("outdated_names", ["none", "stolen", "stolen-remover"])
 def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(
-    root, has_trigger, fourth_release, runs_0_4_0
+    root, has_trigger, fourth_release, outdated_names
 ):
-    """The laptop is dormant, so the restored phone removes its original without any heads."""
-    stolen_program = fourth_release if runs_0_4_0 else SORREL
+    """The laptop is dormant, so the restored phone removes its original without any heads.
+
+    The devices in `outdated_names` run 0.4.0.
+    """
+    stolen_program, remover_program = (
+        fourth_release if name in outdated_names else SORREL for name in ("stolen", "remover")
+    )
     cluster = Cluster(root, gateway_count=2, program=stolen_program).start_all()
     stolen_phone, laptop = create_group(cluster, "stolen-phone laptop")
     blob_ids = [send_blob(laptop, note) for note in NOTES]
@@ -55,15 +60,14 @@ def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(
     send_blob(stolen_phone, b"after the backup")
     sync_devices([stolen_phone])
     cluster.upgrade_program()
+    stolen_phone.program, restored_phone.program = stolen_program, remover_program
     if not has_trigger:
         sync_devices([restored_phone, laptop, restored_phone])
     select_gateway(restored_phone, 0)
     select_gateway(stolen_phone, 1)
     # This only makes node-2 serve the subscriptions of the stolen phone.
     cluster.network.partition_hosts(["gateway-1"], ["node-0", "node-1"])
-    cluster.program = stolen_program
     session = Session(stolen_phone)
-    cluster.program = SORREL
     session.require_event("sent", key=session.send_blob(b"first upload"))
     time.sleep(1)
     cluster.network.partition_hosts(["node-2"], ["node-0", "node-1", "gateway-0"])

@@ -48,6 +48,32 @@ fn defer_history() -> (Simulation, [DeviceHandle; 3]) {
     (simulation, devices)
 }
 
+/// No member has pruned the first blob. It precedes the new device because the adder has reported the second as lost.
+#[test]
+fn defers_the_history_below_a_lost_range() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, adder] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 1);
+    simulation.run_until_converged();
+    simulation.set_presence(adder, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 2);
+    simulation.damage_cell(adder, blobs[0]);
+    simulation.destroy(author);
+    simulation.set_presence(adder, Presence::Online);
+    simulation.force_removal(adder, author);
+    simulation.run_until_converged();
+    let new_device = simulation.add_dormant_device(adder);
+    simulation.set_presence(adder, Presence::Asleep);
+
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    let inbox = describe_inbox(&mut simulation, new_device);
+    assert!(inbox.starts_with("deferred 1-"), "{inbox}");
+    wake_and_converge(&mut simulation);
+    assert!(describe_inbox(&mut simulation, new_device).contains("backfill 1"));
+}
+
 #[test]
 fn keeps_history_deferred_until_its_silent_holder_is_removed() {
     let (mut simulation, [author, holder, new_device]) = defer_history();
@@ -413,5 +439,31 @@ fn deletion_that_begins_the_stream_of_a_copy_is_not_reported_as_lost() {
         wake_and_converge(&mut simulation);
 
         assert_eq!(simulation.list_lost_blobs(new_device), []);
+    }
+}
+
+/// The only member that has the deletion in its stream is dormant. The others lack its predecessor, if it has one.
+#[test]
+fn defers_a_deletion_that_begins_the_stream_of_a_former_member() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, deleter, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 1);
+    simulation.run_until_converged();
+    simulation.delete_blobs(deleter, &blobs);
+    send_until_sent(&mut simulation, deleter, 1);
+    simulation.run_until_converged();
+    simulation.force_removal(phone, deleter);
+    simulation.run_sessions(DAY, 2);
+    simulation.prune(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    let mut adder = phone;
+    for _ in 0..3 {
+        let new_device = simulation.add_device(adder);
+        simulation.run_for(MINUTE);
+
+        let state = simulation.get_sync_state(new_device);
+        assert!(matches!(state, SyncState::Synced { .. }), "{state:?}");
+        simulation.force_removal(new_device, adder);
+        adder = new_device;
     }
 }

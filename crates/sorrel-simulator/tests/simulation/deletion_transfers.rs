@@ -181,9 +181,10 @@ fn new_device_reads_no_blob_whose_deletion_reaches_its_adder_during_the_addition
     assert!(informed_count > 0);
 }
 
-/// The adder's last status can overtake the deletion, which the new device cannot check without the heads.
+/// The adder's last status can overtake the deletion, which the new device checks against its reservation. The
+/// adder's next deletion stays in quarantine, and delays no blob.
 #[test]
-fn new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_quarantine() {
+fn new_device_without_heads_gets_the_blobs_of_its_adder_and_no_deleted_one() {
     for seed in 0..20 {
         let mut simulation = Simulation::from_seed(seed);
         let [phone, laptop] = simulation.create_group();
@@ -201,10 +202,18 @@ fn new_device_without_heads_reads_nothing_while_the_deletion_of_its_adder_is_in_
         });
 
         let new_device = simulation.add_device(copy);
-        simulation.send_blob(copy, b"later");
+        let draft = simulation.send_blob(copy, b"draft");
+        simulation.run_for(seed as u32 % 2 * MINUTE);
+        simulation.delete_blobs(copy, &[draft]);
+        simulation.run_for(MINUTE);
+        let later = simulation.send_blob(copy, b"later");
         simulation.run_for(MINUTE);
 
-        assert_eq!(simulation.list_inbox(new_device), [], "seed={seed}");
+        let read_blobs = simulation.list_read_blobs(new_device);
+        assert!(
+            read_blobs.contains(&later) && !read_blobs.contains(&blobs[0]),
+            "seed={seed}"
+        );
         wake_and_converge(&mut simulation);
     }
 }
@@ -385,10 +394,93 @@ fn backup_of_a_new_device_names_its_original_after_relay_data_loss() {
 
 /// The laptop adds the device while the deletion is evicted from its mailbox, and both holders are dormant.
 #[test]
-#[should_panic(expected = "known issue: 30.16")]
 fn new_device_gets_no_blob_whose_deletion_its_adder_lacks() {
+    for is_deleter_lost in [false, true] {
+        let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(1);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.set_presence(laptop, Presence::Online);
+        let new_device = simulation.add_device(laptop);
+
+        simulation.run_for(MINUTE);
+        simulation.restart(new_device);
+        simulation.run_for(MINUTE);
+
+        assert_eq!(simulation.list_read_blobs(new_device), []);
+        let (state, phone_id) = (
+            simulation.get_sync_state(new_device),
+            simulation.get_device_id(phone),
+        );
+        assert!(
+            matches!(&state, SyncState::Waiting { silent_members, .. } if silent_members.contains(&phone_id)),
+            "{state:?}"
+        );
+        if is_deleter_lost {
+            simulation.destroy(phone);
+            simulation.force_removal(laptop, phone);
+        }
+        wake_and_converge(&mut simulation);
+        let read_blobs = simulation.list_read_blobs(new_device);
+        assert!(!read_blobs.contains(&blobs[0]) && read_blobs.contains(&blobs[1]));
+    }
+}
+
+/// The adder has a gap in the tablet's stream. The phone has marked a deletion, and has uploaded no copy of it.
+#[test]
+fn new_device_awaits_no_deletion_that_was_never_uploaded() {
+    let mut simulation = Simulation::from_seed(12);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 2);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let later = send_until_sent(&mut simulation, tablet, 2);
+    simulation.damage_cell(laptop, later[0]);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.drop_updates(phone, tablet);
+    simulation.drop_updates(phone, laptop);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    simulation.run_for(SECOND);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.cancel_update_faults();
+    simulation.set_presence(laptop, Presence::Online);
+
+    let new_device = simulation.add_device(laptop);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_read_blobs(new_device), blobs);
+    wake_and_converge(&mut simulation);
+}
+
+/// The laptop is dormant, so the new device would otherwise get no blob at all.
+#[test]
+#[should_panic(expected = "known issue: 30.16")]
+fn new_device_gets_no_blob_whose_deletion_its_restored_adder_lacks() {
+    let mut simulation = Simulation::from_seed(13);
+    let [phone, laptop] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 2);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(phone);
+    simulation.delete_blobs(phone, &blobs[..1]);
+    simulation.run_for(MINUTE);
+    simulation.destroy(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+
+    let new_device = simulation.add_device(copy);
+    simulation.run_for(MINUTE);
+
+    let read_blobs = simulation.list_read_blobs(new_device);
+    assert!(!read_blobs.contains(&blobs[0]), "known issue: 30.16");
+}
+
+/// The relay has lost the markers, and the members that could write them again are dormant.
+#[test]
+#[should_panic(expected = "known issue: 30.16")]
+fn new_device_gets_no_deleted_blob_after_relay_data_loss() {
     let (mut simulation, [phone, laptop], blobs) = delete_beside_outdated_author(1);
     simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
     simulation.set_presence(laptop, Presence::Online);
     let new_device = simulation.add_device(laptop);
 
@@ -396,4 +488,30 @@ fn new_device_gets_no_blob_whose_deletion_its_adder_lacks() {
 
     let read_blobs = simulation.list_read_blobs(new_device);
     assert!(!read_blobs.contains(&blobs[0]), "known issue: 30.16");
+}
+
+/// The tablet is dormant, so the recovery does not end.
+#[test]
+fn new_device_gets_the_blobs_that_follow_a_deletion_during_a_recovery() {
+    for is_added_first in [false, true] {
+        let mut simulation = Simulation::from_seed(14);
+        let [phone, _laptop, tablet] = simulation.create_group();
+        let mut blobs = send_until_sent(&mut simulation, phone, 2);
+        simulation.delete_blobs(phone, &[blobs.pop().unwrap()]);
+        blobs.extend(send_until_sent(&mut simulation, phone, 2));
+        simulation.run_until_converged();
+        let new_device = is_added_first.then(|| simulation.add_dormant_device(phone));
+        simulation.set_presence(tablet, Presence::Asleep);
+        simulation.wipe_relay();
+        simulation.run_for(MINUTE);
+
+        let new_device = new_device.unwrap_or_else(|| simulation.add_dormant_device(phone));
+        simulation.set_presence(new_device, Presence::Online);
+        blobs.push(simulation.send_blob(phone, b"new"));
+        simulation.run_for(10 * MINUTE);
+
+        let read_blobs = simulation.list_read_blobs(new_device);
+        assert_eq!(read_blobs, blobs, "is_added_first={is_added_first}");
+        wake_and_converge(&mut simulation);
+    }
 }

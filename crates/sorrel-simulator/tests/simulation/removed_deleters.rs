@@ -221,6 +221,29 @@ fn dormant_member_applies_an_interrupted_series_of_deletions() {
     );
 }
 
+/// The phone uploads its deletion and its marker again after the loss.
+#[test]
+fn dormant_member_applies_a_marked_deletion_after_relay_data_loss() {
+    let mut simulation = Simulation::from_seed(9);
+    let [laptop, phone] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, 1);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(phone, &blobs);
+    simulation.run_for(MINUTE);
+    simulation.wipe_relay();
+    simulation.run_for(MINUTE);
+    simulation.destroy(phone);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+    simulation.force_removal(copy, phone);
+
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(count_deletions(&mut simulation, laptop), 1);
+}
+
 #[test]
 fn marked_deletion_proves_earlier_ones_across_a_gap() {
     let mut simulation = Simulation::from_seed(9);
@@ -243,6 +266,44 @@ fn marked_deletion_proves_earlier_ones_across_a_gap() {
     wake_and_converge(&mut simulation);
 
     assert_eq!(count_deletions(&mut simulation, laptop), blobs.len());
+}
+
+/// Returns the number of deletions that the dormant laptop applies. The relay has damaged its copies of the second
+/// of `deletion_count` deletions and of the blob before that. The phone's backup then removes the phone.
+fn count_deletions_around_damage(deletion_count: usize) -> usize {
+    let mut simulation = Simulation::from_seed(9);
+    let [laptop, phone] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, laptop, deletion_count);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(phone);
+    simulation.set_presence(laptop, Presence::Asleep);
+    for (index, blob) in blobs.iter().enumerate() {
+        let earlier = send_until_sent(&mut simulation, phone, 1)[0];
+        simulation.delete_blobs(phone, &[*blob]);
+        simulation.run_for(SECOND);
+        if index == 1 {
+            simulation.damage_cell(laptop, earlier);
+            let deletion = simulation.find_last_own_blob(phone).unwrap();
+            simulation.damage_cell(laptop, deletion);
+        }
+    }
+    simulation.destroy(phone);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_until(|simulation| simulation.list_roster(copy).len() == 3);
+    simulation.force_removal(copy, phone);
+    wake_and_converge(&mut simulation);
+    count_deletions(&mut simulation, laptop)
+}
+
+#[test]
+fn dormant_member_applies_a_deletion_that_precedes_a_missing_one() {
+    assert_eq!(count_deletions_around_damage(15), 14);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 49.1")]
+fn dormant_member_applies_an_unmarked_deletion_that_precedes_a_missing_one() {
+    assert_eq!(count_deletions_around_damage(20), 19, "known issue: 49.1");
 }
 
 #[test]
@@ -307,6 +368,51 @@ fn applies_the_deletion_of_a_device_that_has_left_before_a_restore() {
 
         assert_eq!(count_deletions(&mut simulation, recipient), 1);
     }
+}
+
+/// Returns the number of the 3 blobs that the laptop keeps. A second run with the same seed supplies the cells that a
+/// cut-off node stores after the leave.
+fn delete_after_leave(claims_snapshot: bool) -> usize {
+    let [
+        (mut simulation, [phone, deleter, laptop], blobs),
+        (mut replay, ..),
+    ] = [(); 2].map(|()| {
+        let (mut simulation, devices @ [phone, _, laptop], blobs) = create_family(11);
+        simulation.set_presences(&[phone, laptop], Presence::Asleep);
+        (simulation, devices, blobs)
+    });
+    replay.delete_blobs(deleter, &blobs);
+    replay.run_for(SECOND);
+    let change_id = simulation.request_departure(deleter, true).unwrap();
+    if claims_snapshot {
+        assert_eq!(simulation.wait_for_change(deleter, change_id), Ok(()));
+    } else {
+        let epoch = simulation.get_epoch(laptop).unwrap();
+        simulation.run_until(|simulation| simulation.is_sealed(laptop, epoch));
+    }
+    simulation.destroy(deleter);
+
+    assert!(replay.count_stored_cells(laptop).data_cells > 0);
+    let epoch = simulation.get_epoch(laptop).unwrap();
+    simulation.store_cells_in_epoch(laptop, epoch, &replay.copy_cells(laptop));
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(phone, Presence::Online);
+    simulation.run_for(MINUTE);
+    count_stored_blobs(&mut simulation, laptop)
+}
+
+#[test]
+fn modified_program_erases_nothing_after_its_leave() {
+    assert_eq!(delete_after_leave(true), 3);
+}
+
+/// Known issue 67.3. The oracle reports the deletion that the laptop applies.
+#[test]
+#[should_panic(expected = "unknown blob: device2 read seq=1 of device1")]
+fn modified_program_erases_nothing_after_a_leave_without_a_snapshot() {
+    delete_after_leave(false);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! A node that is cut off stores a removed device's deletion, and repair then makes it look like a `sent` one. So an
 //! author first leaves a *deletion marker* in a mailbox of its own, which has no cells and outlasts the epochs. After
-//! the seals, its remover copies those markers into a write-once slot of the next epoch: the *marker snapshot*.
+//! the seals, its remover copies those markers into a write-once slot of the next epoch: the *marker snapshot*. A
+//! device that leaves does so itself, in a slot of its last epoch.
 //!
 //! **Invariant.** A snapshot names each `sent` deletion of an unmodified author or a later one of its stream, and
 //! none that was signed after the removal returned.
@@ -11,6 +12,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate, WriteOperation, WriteResponse};
 use sorrel_wire::{ReadKey, ReaderToken};
@@ -31,6 +33,28 @@ pub(super) const MAX_MARKER_COUNT: usize = MAX_READER_TOKENS / 2;
 
 pub(crate) type DeletionMarkers = BTreeSet<ReaderToken>;
 
+/// The content of a snapshot's slot.
+#[derive(Default, Serialize, Deserialize)]
+struct MarkerSnapshot {
+    markers: Vec<ReaderToken>,
+    /// No deletion with a higher number precedes the removal. `None` unless the claimant knows that.
+    last_seq: Option<u64>,
+    /// Its claimant has made the roster entry, and that call has not returned. So it does not replace a lost snapshot.
+    is_original: bool,
+}
+
+/// What the claimant of a snapshot has of the former member.
+pub(crate) struct KnownRecords {
+    /// The stored deletions of its directory, in the order of their signatures.
+    pub deletion_ids: Vec<RecordId>,
+    /// Its highest known number, if no other member can have a later record from before the removal.
+    pub last_seq: Option<u64>,
+    /// It is the claimant, so the snapshot also gets the last of `deletion_ids` that fit.
+    pub is_own: bool,
+    /// See [`MarkerSnapshot::is_original`].
+    pub is_original: bool,
+}
+
 /// Makes the own set have the markers of some deletions, and no others.
 #[derive(Default)]
 pub(crate) enum MarkerWrite {
@@ -47,21 +71,39 @@ pub(crate) enum SnapshotWrite {
     #[default]
     Unstarted,
     Reading(Slot, Requests),
-    Claiming(Requests),
+    Claiming(Option<u64>, Requests),
 }
 
 /// Reads what a former member has left on the relay before its removal.
 #[derive(Default)]
 pub(crate) struct EvidenceRead {
     snapshot: Option<(Slot, Requests)>,
+    /// Its marker mailbox, until the snapshot has turned out to exist or the read has begun.
+    marker_address: Option<Address>,
+    marker_read: Option<Requests>,
     /// If it has added this device: the change, and the read of the reservation.
     reservation: Option<(ChangeId, Requests)>,
     /// `None` if no removal has returned, or only that of release 0.4.0, or if the snapshot may be incomplete.
     pub markers: Option<DeletionMarkers>,
-    /// Its deletions before it has added this device.
-    pub digests: Vec<DeletionDigest>,
-    /// It has ended its membership itself, so nobody owes a snapshot.
+    /// The number after which its snapshot voids each deletion, whoever forwards it.
+    pub last_seq: Option<u64>,
+    /// Its snapshot precedes the return of its removal, also if the relay has lost data.
+    pub is_original: bool,
+    /// Its deletions before it has added this device, if its reservation names them.
+    pub digests: Option<Vec<DeletionDigest>>,
+    /// It has ended its membership itself, so no member owes a snapshot.
     pub has_left: bool,
+    /// It is removed, and has neither a snapshot nor a marker. So it may run release 0.4.0, which checks no token.
+    pub is_unmarked: bool,
+}
+
+/// Reads the current markers of several devices, once.
+#[derive(Default)]
+pub(crate) enum MarkerSurvey {
+    #[default]
+    Unstarted,
+    Reading(Vec<DeviceId>, Requests),
+    Finished(Vec<(DeviceId, DeletionMarkers)>),
 }
 
 /// Returns the marker of the deletion `id` in the mailbox of `owner_id`. It links that to no other mailbox.
@@ -74,10 +116,11 @@ pub(crate) fn derive_deletion_marker(owner_id: DeviceId, id: RecordId) -> Reader
 
 impl MarkerWrite {
     /// `ids` are distinct deletions of the member `own_id`, the newest last. Returns the marked ones
-    /// once, when they are confirmed.
+    /// once, when they are confirmed. The previous write has marked `confirmed_ids`.
     pub fn drive_requests(
         &mut self,
         (own_id, ids): (DeviceId, &[RecordId]),
+        confirmed_ids: &[RecordId],
         roster: &Roster,
         context: &mut Context,
     ) -> Option<Vec<RecordId>> {
@@ -94,10 +137,18 @@ impl MarkerWrite {
             let markers = DeletionMarkers::from_iter(
                 ids.iter().map(|&id| derive_deletion_marker(own_id, id)),
             );
-            let mut stale_markers = &get_markers(responses) - &markers;
+            let stored_markers = get_markers(responses);
+            let mut stale_markers = &stored_markers - &markers;
             let mut requests = Requests::default();
-            // A marker that the read has shown may be on a minority.
-            for &token in &markers {
+            for &id in &ids {
+                let token = derive_deletion_marker(own_id, id);
+                // An unconfirmed marker that the read has shown may be on a minority.
+                if confirmed_ids.contains(&id)
+                    && stored_markers.contains(&token)
+                    && stale_markers.is_empty()
+                {
+                    continue;
+                }
                 let replaced = std::iter::from_fn(|| stale_markers.pop_first());
                 let replaced = replaced.take(MAX_READER_TOKENS).collect();
                 let (append, marker) = (Vec::new(), TokenUpdate { token, replaced });
@@ -119,14 +170,13 @@ impl SnapshotWrite {
     /// that it knows are sealed.
     pub fn poll_claim(
         &mut self,
-        device_id: DeviceId,
+        (device_id, known): (DeviceId, &KnownRecords),
         roster: &Roster,
         context: &mut Context,
     ) -> StorageResult<bool> {
         if let Self::Unstarted = self {
-            let epoch = load_end_epoch(device_id, roster, &mut context.database)?;
-            let slot = epoch.map(|epoch| epoch.get_snapshot_slot(device_id));
-            let Some((slot, address)) = slot.zip(derive_address(device_id, roster)) else {
+            let slot = load_snapshot_slot(device_id, roster, &mut context.database)?;
+            let Some(((slot, _), address)) = slot.zip(derive_address(device_id, roster)) else {
                 return Ok(true);
             };
             *self = Self::Reading(slot, start_read(&address));
@@ -134,14 +184,70 @@ impl SnapshotWrite {
         if let Self::Reading(slot, requests) = self
             && let Some(responses) = requests.poll(context)
         {
-            let markers = Vec::from_iter(get_markers(responses));
-            let claim = WriteOperation::ClaimSlot(slot.seal(&markers));
-            *self = Self::Claiming(Requests::new(&slot.get_address(), claim));
+            let mut markers = get_markers(responses);
+            let mut unknown_markers = markers.clone();
+            for &id in known.deletion_ids.iter().rev() {
+                let marker = derive_deletion_marker(device_id, id);
+                unknown_markers.remove(&marker);
+                if known.is_own && markers.len() + 1 < MAX_MARKER_COUNT {
+                    markers.insert(marker);
+                }
+            }
+            let snapshot = MarkerSnapshot {
+                markers: Vec::from_iter(markers),
+                last_seq: known.last_seq.filter(|_| unknown_markers.is_empty()),
+                is_original: known.is_original,
+            };
+            let claim = WriteOperation::ClaimSlot(slot.seal(&snapshot));
+            *self = Self::Claiming(snapshot.last_seq, Requests::new(&slot.get_address(), claim));
         }
         Ok(match self {
-            Self::Claiming(requests) => requests.poll(context).is_some(),
+            Self::Claiming(_, requests) => requests.poll(context).is_some(),
             _ => false,
         })
+    }
+
+    /// Returns the last number that its claim has named.
+    pub fn get_last_seq(&self) -> Option<u64> {
+        match self {
+            Self::Claiming(last_seq, _) => *last_seq,
+            _ => None,
+        }
+    }
+}
+
+impl MarkerSurvey {
+    /// Only the `owner_ids` of the first call count.
+    pub fn drive_requests(
+        &mut self,
+        owner_ids: &BTreeSet<DeviceId>,
+        roster: &Roster,
+        context: &mut Context,
+    ) {
+        if let Self::Unstarted = self {
+            let (mut ids, mut requests) = (Vec::new(), Requests::default());
+            for &id in owner_ids {
+                if let Some(address) = derive_address(id, roster) {
+                    requests.push(&address, WriteOperation::ReadMarkers { should_seal: false });
+                    ids.push(id);
+                }
+            }
+            *self = Self::Reading(ids, requests);
+        }
+        if let Self::Reading(ids, requests) = self
+            && let Some(responses) = requests.poll(context)
+        {
+            let markers = (responses.into_iter()).map(|response| get_markers(vec![response]));
+            *self = Self::Finished(ids.iter().copied().zip(markers).collect());
+        }
+    }
+
+    /// Returns the markers by owner, once all are read.
+    pub fn get_markers(&self) -> Option<&[(DeviceId, DeletionMarkers)]> {
+        match self {
+            Self::Finished(markers) => Some(markers),
+            _ => None,
+        }
     }
 }
 
@@ -155,12 +261,12 @@ impl EvidenceRead {
         let read_slot = |slot: &Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
         let addition = roster.load_transition(roster.get_first_epoch(), database)?;
         let addition = addition.filter(|addition| addition.get_author() == device_id);
-        let epoch = load_end_epoch(device_id, roster, database)?;
-        let entry = epoch.as_ref().and_then(|epoch| epoch.entry.as_ref());
+        let slot = load_snapshot_slot(device_id, roster, database)?;
+        let has_left = matches!(slot, Some((_, true)));
         Ok(Self {
-            has_left: entry.is_some_and(|(_, entry)| matches!(entry.body.change, Change::Leave)),
-            snapshot: epoch.map(|epoch| {
-                let slot = epoch.get_snapshot_slot(device_id);
+            has_left,
+            marker_address: derive_address(device_id, roster).filter(|_| !has_left),
+            snapshot: slot.map(|(slot, _)| {
                 let requests = read_slot(&slot);
                 (slot, requests)
             }),
@@ -183,10 +289,19 @@ impl EvidenceRead {
         if let Some((slot, requests)) = &mut self.snapshot
             && let Some(value) = poll_slot(requests)
         {
-            let open_value = |value| slot.open::<Vec<ReaderToken>>(&value).unwrap_or_default();
+            let snapshot: Option<MarkerSnapshot> =
+                value.map(|value| slot.open(&value).unwrap_or_default());
+            self.is_original = snapshot
+                .as_ref()
+                .is_some_and(|snapshot| snapshot.is_original);
+            self.last_seq = snapshot.as_ref().and_then(|snapshot| snapshot.last_seq);
             // Its author may have omitted some. A device that can write so many before its removal can also delete.
             let is_complete = |markers: &Vec<_>| markers.len() < MAX_MARKER_COUNT;
-            let markers = value.map(open_value).filter(is_complete);
+            let address = self.marker_address.take().filter(|_| snapshot.is_none());
+            self.marker_read = address.as_ref().map(start_read);
+            let markers = snapshot
+                .map(|snapshot| snapshot.markers)
+                .filter(is_complete);
             self.markers = markers.map(DeletionMarkers::from_iter);
             self.snapshot = None;
         }
@@ -195,12 +310,14 @@ impl EvidenceRead {
         {
             let note =
                 value.and_then(|value| open_reservation_note(&value, first_identity, *change_id));
-            self.digests = note
-                .and_then(ReservationNote::into_digests)
-                .unwrap_or_default();
+            self.digests = note.and_then(ReservationNote::into_digests);
             self.reservation = None;
         }
-        self.snapshot.is_none() && self.reservation.is_none()
+        if let Some(responses) = (self.marker_read.as_mut()).and_then(|read| read.poll(context)) {
+            self.is_unmarked = get_markers(responses).is_empty();
+            self.marker_read = None;
+        }
+        self.snapshot.is_none() && self.reservation.is_none() && self.marker_read.is_none()
     }
 }
 
@@ -215,17 +332,25 @@ fn derive_address(device_id: DeviceId, roster: &Roster) -> Option<Address> {
     Some(Address::new(read_key.derive_write_key(), None))
 }
 
-/// Loads the epoch that has ended the membership of `device_id`, if this device knows it.
-fn load_end_epoch(
+/// Returns the slot for the snapshot of `device_id` and whether that has left, if this device knows the entry that
+/// has ended its membership. A device that leaves does not store the secret of the next epoch.
+fn load_snapshot_slot(
     device_id: DeviceId,
     roster: &Roster,
     database: &mut Database,
-) -> StorageResult<Option<Epoch>> {
+) -> StorageResult<Option<(Slot, bool)>> {
     let end_epoch = (roster.get_listing(device_id)).and_then(|listing| listing.end_epoch);
-    let number = end_epoch.filter(|&number| number >= roster.get_first_epoch());
-    number
-        .map(|number| Epoch::load(number, database))
-        .transpose()
+    let Some(number) = end_epoch.filter(|&number| number >= roster.get_first_epoch()) else {
+        return Ok(None);
+    };
+    let mut epoch = Epoch::load(number, database)?;
+    let has_left = number > roster.get_first_epoch()
+        && (epoch.entry.as_ref())
+            .is_some_and(|(_, entry)| matches!(entry.body.change, Change::Leave));
+    if has_left {
+        epoch = Epoch::load(number - 1, database)?;
+    }
+    Ok(Some((epoch.get_snapshot_slot(device_id), has_left)))
 }
 
 fn start_read(address: &Address) -> Requests {

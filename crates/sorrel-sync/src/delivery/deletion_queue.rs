@@ -20,6 +20,9 @@ use crate::history::{MAX_LISTED_RECORDS, StoredRecord};
 /// Replaced blobs wait until they have this size or fill a deletion, because each deletion costs a cell per member.
 const MAX_WAITING_BYTES: usize = 1024 * 1024;
 
+/// The number of markers up to which earlier deletions keep theirs. Two such sets stay below [`MAX_MARKER_COUNT`].
+pub(crate) const MAX_RECENT_COUNT: usize = MAX_MARKER_COUNT / 2 - 1;
+
 #[derive(Default)]
 pub(crate) struct DeletionQueue {
     stored: Cached<StoredDeletionQueue, Tagged>,
@@ -50,6 +53,10 @@ pub(crate) struct StoredDeletionQueue {
     #[cbor(n(7), with = "positional")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unchained_ids: Option<Vec<RecordId>>,
+    /// The `sent` deletions before `last_sent_id`, at most [`MAX_RECENT_COUNT`], the newest last.
+    #[cbor(n(8), with = "positional")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recent_ids: Option<Vec<RecordId>>,
 }
 
 /// A value of [`Table::DeletionQueue`].
@@ -183,6 +190,10 @@ impl DeletionQueue {
         self.stored.unsent_ids.push_back(id);
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.stored.unsent_ids.is_empty()
+    }
+
     /// Lists the own deletions that do not satisfy `is_sent`.
     pub fn list_unsent_ids(&self, is_sent: impl Fn(BlobId) -> bool) -> Vec<RecordId> {
         let ids = self.stored.unsent_ids.iter().copied();
@@ -193,9 +204,27 @@ impl DeletionQueue {
     pub fn pop_sent(&mut self, is_sent: impl Fn(BlobId) -> bool) -> Option<RecordId> {
         let id = *self.stored.unsent_ids.front()?;
         is_sent(id.into()).then(|| {
-            self.stored.last_sent_id = self.stored.unsent_ids.pop_front();
+            let stored = &mut *self.stored;
+            let recent_ids = stored.recent_ids.get_or_insert_default();
+            recent_ids.extend(std::mem::replace(
+                &mut stored.last_sent_id,
+                stored.unsent_ids.pop_front(),
+            ));
+            recent_ids.drain(..recent_ids.len().saturating_sub(MAX_RECENT_COUNT));
             id
         })
+    }
+
+    pub fn get_recent_ids(&self) -> &[RecordId] {
+        self.stored.recent_ids.as_deref().unwrap_or_default()
+    }
+
+    /// Returns the deletions whose markers the relay has confirmed for `own_id`.
+    pub fn get_confirmed_ids(&self, own_id: DeviceId) -> &[RecordId] {
+        match &self.stored.marked_ids {
+            Some((device_id, ids)) if *device_id == own_id => ids,
+            _ => &[],
+        }
     }
 
     pub fn get_unchained_ids(&self) -> Option<&[RecordId]> {
@@ -222,10 +251,7 @@ impl DeletionQueue {
     /// Returns whether the last `sent` deletion has no marker of `own_id`. It then precedes the upgrade, a relay's loss,
     /// this ID or the second member, or is from the middle of a long series.
     pub fn lacks_marker(&self, own_id: DeviceId) -> bool {
-        let marked_ids = self.stored.marked_ids.as_ref();
-        self.stored.last_sent_id.is_some_and(|id| {
-            marked_ids.is_none_or(|(device_id, ids)| *device_id != own_id || !ids.contains(&id))
-        })
+        (self.stored.last_sent_id).is_some_and(|id| !self.get_confirmed_ids(own_id).contains(&id))
     }
 
     /// Lists the last own deletion that is `sent`, and the later ones.

@@ -18,13 +18,16 @@ use crate::history::{ArrivedRecord, DeletionList, ListedHashes, StoredRecord};
 use crate::mailbox::reader::{Reader, Ticket};
 use crate::message::Attachment;
 
+/// The first epoch under which the announcement of a member without the heads is stored. It decides no deletion.
+pub(crate) const HEADLESS_EPOCH: u64 = u64::MAX;
+
 #[derive(Default)]
 pub(crate) struct Quarantine {
     stored: Cached<StoredQuarantine, Tagged>,
     check: Option<SealCheck>,
     /// The deletions of members from before the end of the drain have left. Later ones count as in flight.
     pub is_backlog_checked: bool,
-    gap_state: Option<(u64, u64)>,
+    gap_state: Option<(u64, u64, u64)>,
     /// The number of arrivals and the epoch at this process's last interim check of former members.
     interim_state: Option<(u64, u64)>,
     /// An entry has left since [`Self::take_shrinkage`].
@@ -40,17 +43,21 @@ pub(crate) struct StoredQuarantine {
     #[n(1)]
     senders: BTreeMap<DeviceId, SenderState>,
     /// By the epoch in which a member has joined: the last epoch for which such a member has named all its records.
-    /// This device counts as a member of epoch 0.
+    /// This device counts as a member of epoch 0, and one without the heads as a member of [`HEADLESS_EPOCH`].
     #[n(3)]
     announced_epochs: BTreeMap<u64, u64>,
     /// A stream has continued after an entry since the quarantine was last empty.
     #[n(4)]
     #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
     has_deferred_entry: Option<bool>,
-    /// The devices whose removal the app has requested, and for which this device has claimed no marker snapshot.
+    /// The devices whose removal or departure the app has requested, and for which this device has claimed no marker snapshot.
     #[n(5)]
     #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
     removal_targets: Option<Vec<DeviceId>>,
+    /// By former member: the last number in its marker snapshot, which the relay may lose.
+    #[n(6)]
+    #[cfg_attr(test, serde(default, skip_serializing_if = "Option::is_none"))]
+    last_seqs: Option<BTreeMap<DeviceId, u64>>,
 }
 
 #[derive(Clone, Copy, Default, Encode, Decode)]
@@ -127,6 +134,20 @@ impl Quarantine {
         (self.stored.removal_targets.get_or_insert_default()).retain(|&other| other != id);
     }
 
+    pub fn get_last_seq(&self, id: DeviceId) -> Option<u64> {
+        self.stored.last_seqs.as_ref()?.get(&id).copied()
+    }
+
+    pub fn record_last_seq(&mut self, id: DeviceId, last_seq: Option<u64>) {
+        if let Some(last_seq) = last_seq {
+            (self.stored.last_seqs.get_or_insert_default()).insert(id, last_seq);
+        }
+    }
+
+    pub fn count_arrivals(&self) -> u64 {
+        self.stored.next_index
+    }
+
     pub fn has_interim_check(&self, epoch: u64) -> bool {
         self.interim_state == Some((self.stored.next_index, epoch))
     }
@@ -135,9 +156,9 @@ impl Quarantine {
         self.interim_state = Some((self.stored.next_index, epoch));
     }
 
-    /// Returns whether a deletion has arrived, or `missing_count` has changed, since the last call.
-    pub fn update_gap_state(&mut self, missing_count: u64) -> bool {
-        let state = (self.stored.next_index, missing_count);
+    /// Returns whether a deletion has arrived, or one of the counts has changed, since the last call.
+    pub fn update_gap_state(&mut self, missing_count: u64, orphan_count: u64) -> bool {
+        let state = (self.stored.next_index, missing_count, orphan_count);
         self.gap_state.replace(state) != Some(state)
     }
 

@@ -8,9 +8,9 @@
 //! have been uploaded for that device. Neither says who has the record, so no holder rule uses them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Repair, RepairInputs};
+use super::{Repair, RepairInputs, list_ranges};
 use crate::base::database::Database;
 use crate::base::identity::DeviceId;
 use crate::base::record::RecordId;
@@ -37,7 +37,9 @@ impl Repair {
             self.stored.preceding_ids = None;
         }
         self.lower_preceding_ids(inputs.history, &mut context.database)?;
-        while let Some(last) = self.find_skippable_gap(inputs, context)? {
+        while !inputs.has_marker_wait
+            && let Some(last) = self.find_skippable_gap(inputs, context)?
+        {
             context.timers.start(Timer::HistorySkip, HISTORY_SKIP_DELAY);
             if !context.timers.is_expired(Timer::HistorySkip) {
                 self.has_sent_skip_ping = false;
@@ -99,6 +101,19 @@ impl Repair {
             false => DeferralReason::History,
         };
         self.skip_gap(last, GapOutcome::Deferred(reason), inputs, context)
+    }
+
+    /// Returns whether a stream of the directories with `holder_ids` has a gap that does not precede this device.
+    pub fn awaits_records_of(
+        &self,
+        holder_ids: &BTreeSet<DeviceId>,
+        inputs: &mut RepairInputs,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        Ok(list_ranges(inputs.history, database)?.iter().any(|range| {
+            holder_ids.contains(&inputs.roster.get_holder_id(range.author))
+                && !self.may_skip_gap(range.get_last_id(), true, inputs)
+        }))
     }
 
     /// Returns whether `sender` may be uploading the gaps of its own stream, as originals.
@@ -203,7 +218,10 @@ impl Repair {
     fn lower_preceding_ids(&mut self, history: &History, database: &mut Database) -> StorageResult {
         for first_id in self.stored.preceding_ids.clone().into_iter().flatten() {
             let mut id = first_id;
-            while let Some(parent) = history.find_unapplied_parent(id, database)? {
+            // An attached deletion that begins a stream stays a gap, because its predecessor is unknown.
+            while id.position.seq > 1
+                && let Some(parent) = history.find_unapplied_parent(id, database)?
+            {
                 id.position = parent;
             }
             if id != first_id {

@@ -12,9 +12,11 @@
 //! the removal, the deletion is *undecided*, and also takes effect if it is, or precedes, one in the
 //! [marker snapshot](crate::delivery::deletion_markers). Without a snapshot, it does so if its sender has left, if no
 //! member has announced the removal, or if it precedes a head that one has merely heard of. All others are discarded.
+//! A removed sender without any marker counts as having an empty snapshot, once a member has sent a full status since.
 //!
 //! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
-//! acknowledges one is a *witness* of it.
+//! acknowledges one is a *witness* of it. Release 0.4.0 has no such check, so a snapshot can
+//! [overrule](super::forwarded_deletions) a witness.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +25,8 @@ use super::Components;
 use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId, RecordKind};
 use crate::base::storage::StorageResult;
-use crate::delivery::deletion_markers::derive_deletion_marker;
-use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
+use crate::delivery::deletion_markers::{DeletionMarkers, EvidenceRead, derive_deletion_marker};
+use crate::delivery::quarantine::{HEADLESS_EPOCH, Quarantine, QuarantinedDeletion, SenderState};
 use crate::history::{ArrivedRecord, Claim, DeletionList};
 use crate::message::DeletionDigest;
 use crate::roster::group::Group;
@@ -42,10 +44,26 @@ struct FormerEntry {
     senders: Vec<DeviceId>,
     /// It is undecided, and its sender has no snapshot.
     accepts_heard_head: bool,
-    /// The snapshot of its sender is read, and the relay has lost nothing.
+    /// The snapshot of its sender is read, and cannot be the replacement of a lost one.
     accepts_marked_head: bool,
     /// The snapshot of its sender or its author has its marker.
     is_marked: bool,
+}
+
+/// The comparison of quarantined deletions with the reservation of a new device whose epoch is not proven.
+#[derive(Default)]
+pub(super) struct ReservationCheck {
+    reads: BTreeMap<DeviceId, EvidenceRead>,
+    /// That of the adder, once it is read.
+    evidence: Option<EvidenceRead>,
+    /// The number of arrivals at the last comparison.
+    arrival_count: Option<u64>,
+}
+
+impl ReservationCheck {
+    pub fn is_reading(&self) -> bool {
+        !self.reads.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,6 +123,11 @@ impl Components {
                 self.quarantine.handle_relay_loss();
             }
             self.quarantine.cancel_check();
+            self.forwarding_check = Default::default();
+            return self.admit_pushed_deletions(context);
+        }
+        self.reservation_check = ReservationCheck::default();
+        if !self.discard_void_deletions(context)? {
             return Ok(());
         }
         let end_index = self.quarantine.poll_check(&self.reader);
@@ -143,6 +166,62 @@ impl Components {
         Ok(())
     }
 
+    /// Stores the deletions for which a new device hides its inbox, as far as the reservation of its link code has their
+    /// digests. Its epoch is not proven, which may take a dormant member.
+    fn admit_pushed_deletions(&mut self, context: &mut Context) -> StorageResult {
+        let senders = Vec::from_iter(self.quarantine.get_senders().keys().copied());
+        let Some(adder_id) = self.get_adder_id().filter(|_| !senders.is_empty()) else {
+            self.reservation_check = ReservationCheck::default();
+            return Ok(());
+        };
+        let check = &mut self.reservation_check;
+        if check.evidence.is_none() {
+            let (ids, inputs) = (BTreeSet::from([adder_id]), (&self.identities, &self.roster));
+            let evidence = Self::read_evidence(&mut check.reads, &ids, inputs, context)?;
+            check.evidence = evidence.and_then(|mut evidence| evidence.remove(&adder_id));
+        }
+        let arrival_count = Some(self.quarantine.count_arrivals());
+        if let Some(digests) = check
+            .evidence
+            .as_ref()
+            .and_then(|read| read.digests.clone())
+            && !self.awaits_adder_status(adder_id)
+            && std::mem::replace(&mut self.reservation_check.arrival_count, arrival_count)
+                != arrival_count
+        {
+            let mut entries = BTreeMap::<_, FormerEntry>::new();
+            for sender in senders {
+                let mut scan = Quarantine::scan_deletions(sender);
+                while let Some((_, deletion)) = scan.read_next(&mut context.database)? {
+                    entries
+                        .entry(deletion.record.id)
+                        .or_default()
+                        .senders
+                        .push(sender);
+                }
+            }
+            self.admit_reserved_deletions(&mut entries, &digests, context)?;
+            self.compare_adder_deletions(context)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether deletions of the adder may wait for the proof of the epoch, because its reservation has no
+    /// digests. After relay data loss the inbox does not wait for them.
+    pub(super) fn has_blocked_push(&self) -> bool {
+        self.has_blocked_deletions()
+            && !self.completeness.has_noticed_loss()
+            && (self.reservation_check.evidence.as_ref()).is_none_or(|read| read.digests.is_none())
+    }
+
+    /// Returns whether the proof of the epoch may wait for a dormant member: this device recovers, or it lacks the
+    /// heads, and a member has answered that it cannot supply them.
+    pub(super) fn is_proof_delayed(&self) -> bool {
+        let lacks_heads = |id| self.peers.is_without_heads(id) || self.peers.is_recovering(id);
+        self.completeness.is_recovering()
+            || !self.is_epoch_proven() && self.peers.iterate_peer_ids().any(lacks_heads)
+    }
+
     /// Returns the check of former members' deletions that this commit runs.
     pub(super) fn select_former_check(&self, context: &Context) -> Option<FormerCheck> {
         let has_read_cells = self.has_read_cells(context);
@@ -165,8 +244,7 @@ impl Components {
         group: &Group,
         context: &mut Context,
     ) -> StorageResult {
-        let is_blocked =
-            |&id: &DeviceId| self.completeness.is_recovering() || !self.roster.is_member(id);
+        let is_blocked = |&id: &DeviceId| self.is_proof_delayed() || !self.roster.is_member(id);
         let senders = Vec::from_iter(
             self.quarantine
                 .get_senders()
@@ -177,7 +255,10 @@ impl Components {
         // An app that awaits the adder's deletions could read neither the entry nor those records.
         if senders.is_empty()
             || self.adder_wait.is_some()
-            || !(self.quarantine).update_gap_state(self.history.count_missing_records())
+            || !(self.quarantine).update_gap_state(
+                self.history.count_missing_records(),
+                self.history.count_orphans(),
+            )
         {
             return Ok(());
         }
@@ -271,7 +352,7 @@ impl Components {
         !self.quarantine.get_senders().is_empty() && !self.is_epoch_proven()
     }
 
-    fn is_epoch_proven(&self) -> bool {
+    pub(super) fn is_epoch_proven(&self) -> bool {
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
     }
 
@@ -296,7 +377,10 @@ impl Components {
                 let may_be_pushed =
                     Some(sender) == adder_id && deletion.epoch == self.roster.get_first_epoch();
                 if !self.is_witness(sender, author)
-                    && (may_be_pushed || !is_final || self.is_undecided((sender, state), &deletion))
+                    && (may_be_pushed
+                        || !is_final
+                        || state.follows_relay_loss
+                        || self.is_undecided((sender, state), &deletion))
                 {
                     // A copy also uploads the deletions of its earlier IDs.
                     device_ids.insert(sender);
@@ -304,17 +388,24 @@ impl Components {
                 }
             }
         }
-        let Some(evidence) = self.read_evidence(device_ids, context)? else {
+        let (reads, inputs) = (&mut self.evidence_reads, (&self.identities, &self.roster));
+        let Some(evidence) = Self::read_evidence(reads, &device_ids, inputs, context)? else {
             return Ok(false);
         };
-        let reads = evidence.iter();
-        let snapshots =
-            BTreeMap::from_iter(reads.filter_map(|(&id, read)| Some((id, read.markers.as_ref()?))));
+        // A remover of release 0.4.0 claims no snapshot, and its call returns once its statuses are stored.
+        let empty_snapshot = DeletionMarkers::new();
+        let snapshots = BTreeMap::from_iter(evidence.iter().filter_map(|(&id, read)| {
+            let is_empty = read.is_unmarked && self.is_removal_announced(id, HEADLESS_EPOCH);
+            Some((
+                id,
+                (read.markers.as_ref()).or(is_empty.then_some(&empty_snapshot))?,
+            ))
+        }));
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
             let precedes_commit = is_final
                 && !state.follows_relay_loss
-                && !self.is_removal_announced(sender, u64::MAX);
+                && !self.is_removal_announced(sender, HEADLESS_EPOCH - 1);
             // Such a pass lacks the records between a deletion and a head.
             let lacks_path = context.status_pass.drops_records() && !state.follows_relay_loss;
             let has_left = evidence.get(&sender).is_some_and(|read| read.has_left);
@@ -336,18 +427,24 @@ impl Components {
                 entry.parent = deletion.record.header.parent;
                 entry.previous_id = DeletionList::decode(&deletion.payload).find_previous_id();
                 entry.senders.push(sender);
+                // A further removal after the relay's loss may have copied later markers.
+                let get_snapshot = |id| {
+                    snapshots
+                        .get(&id)
+                        .filter(|_| !state.follows_relay_loss || evidence[&id].is_original)
+                };
                 entry.is_marked |= [sender, deletion.record.id.author].iter().any(|&id| {
                     let marker = derive_deletion_marker(id, deletion.record.id);
-                    (snapshots.get(&id)).is_some_and(|markers| markers.contains(&marker))
+                    get_snapshot(id).is_some_and(|markers| markers.contains(&marker))
                 });
                 let has_snapshot = snapshots.contains_key(&sender);
                 entry.accepts_heard_head |=
                     is_final && !has_snapshot && self.is_undecided((sender, state), &deletion);
-                entry.accepts_marked_head |= has_snapshot && !state.follows_relay_loss;
+                entry.accepts_marked_head |= get_snapshot(sender).is_some();
             }
         }
-        if let Some(read) = adder_id.and_then(|id| evidence.get(&id)) {
-            self.admit_reserved_deletions(&mut entries, &read.digests, context)?;
+        if let Some(digests) = adder_id.and_then(|id| evidence.get(&id)?.digests.as_ref()) {
+            self.admit_reserved_deletions(&mut entries, digests, context)?;
         }
         // The list of one deletion may complete the path to another.
         while self.admit_named_deletions(&mut entries, HeadKind::Acknowledged, context)?

@@ -18,7 +18,7 @@ use crate::base::storage::StorageResult;
 use crate::base::timers::Timer;
 use crate::base::timing::REPLY_TIMEOUT;
 use crate::history::BranchId;
-use crate::message::{DeletionDigest, Inventory, ReservationNote, Status};
+use crate::message::{DeletionDigest, HeadsState, Inventory, ReservationNote, Status};
 use crate::roster::group::Group;
 use crate::roster::membership::get_slot_value;
 use crate::roster::{ChangeId, Slot, open_reservation_note};
@@ -61,21 +61,26 @@ pub(super) struct AttachmentDrain {
 impl Components {
     /// Returns the number of entries that the app can have had.
     pub fn count_readable_entries(&self) -> u64 {
-        match *self.adder_wait {
-            Some(_) => 0,
-            None => self.history.get_inbox().count_appended(),
+        match self.is_inbox_hidden() {
+            true => 0,
+            false => self.history.get_inbox().count_appended(),
         }
+    }
+
+    /// Returns the adder while this device waits for its deletions, also if that is no member.
+    pub(super) fn get_adder_id(&self) -> Option<DeviceId> {
+        Some(self.adder_wait.as_ref()?.adder_id)
     }
 
     /// Returns the member whose deletions this new device awaits.
     pub(super) fn find_awaited_adder(&self) -> Option<DeviceId> {
-        let adder_id = self.adder_wait.as_ref()?.adder_id;
+        let adder_id = self.get_adder_id()?;
         (self.roster.is_member(adder_id) && !self.repair.is_abandoned(adder_id)).then_some(adder_id)
     }
 
     /// Returns the awaited adder, unless its push is complete and waits only for the proof of the epoch.
     pub(super) fn find_silent_adder(&self) -> Option<DeviceId> {
-        let is_blocked = self.has_push_state(PushState::Confirmed) && self.has_blocked_deletions();
+        let is_blocked = self.has_push_state(PushState::Confirmed) && self.has_blocked_push();
         self.find_awaited_adder().filter(|_| !is_blocked)
     }
 
@@ -150,6 +155,7 @@ impl Components {
             digests: None,
             has_timed_out: false,
         });
+        self.repair.set_marker_wait(self.adder_wait.is_some());
         Ok(())
     }
 
@@ -162,6 +168,11 @@ impl Components {
     ) -> StorageResult {
         if (self.adder_wait.as_ref()).is_none_or(|wait| wait.adder_id != sender) {
             return Ok(());
+        }
+        if inventory.is_pushing.is_none() || status.deletion_digests.is_some() {
+            // An adder with the heads and no gap has every `sent` deletion.
+            let has_heads = matches!(inventory.heads, HeadsState::Complete { .. });
+            (self.repair).set_marker_wait(!has_heads || !inventory.unapplied.is_empty());
         }
         let (Some(is_pushing), Some(wait)) = (inventory.is_pushing, &mut *self.adder_wait) else {
             self.end_adder_wait();
@@ -229,12 +240,14 @@ impl Components {
         let answer_nonces = std::mem::take(&mut self.attachment_drain.answer_nonces);
         // That drain may have brought the first deletion that stays in quarantine.
         let has_push =
-            std::mem::take(&mut self.attachment_drain.has_push) && !self.has_blocked_deletions();
+            std::mem::take(&mut self.attachment_drain.has_push) && !self.has_blocked_push();
         self.repair.confirm_answers(&answer_nonces, context);
         let has_ended =
             self.adder_wait.is_some() && (has_push || self.find_awaited_adder().is_none());
         if has_ended {
             *self.adder_wait = None;
+            // The deletions do not match the adder's digests.
+            self.repair.set_marker_wait(true);
         }
         has_ended
     }
@@ -249,7 +262,7 @@ impl Components {
     ) -> StorageResult {
         let answer_nonces = self.repair.list_unconfirmed_nonces();
         // Without the heads, its deletions would stay in quarantine.
-        let has_push = self.has_push_state(PushState::Confirmed) && !self.has_blocked_deletions();
+        let has_push = self.has_push_state(PushState::Confirmed) && !self.has_blocked_push();
         if !has_push && answer_nonces.is_empty() {
             self.attachment_drain.ping_cell_count = None;
             return Ok(());

@@ -71,7 +71,7 @@ impl Components {
         let verdict = self.completeness.judge_inbox(InboxFacts {
             has_discarded_fragments: self.reassembly.head_requests.has_any_gap(),
             has_missing_blobs: has_gaps
-                || self.adder_wait.is_some()
+                || self.is_inbox_hidden()
                 || self.history.count_owed_deferred() > 0,
             has_confirmed_token: self.reader.checkpoint.has_confirmed_token(group.epoch),
             has_unread_import_slots: self.import.has_unread_slots(),

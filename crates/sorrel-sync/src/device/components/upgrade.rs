@@ -27,6 +27,7 @@ impl Components {
         self.roster.has_removed(&self.identities)
             && self.roster.is_finished()
             && !self.import.is_running()
+            && !self.owes_own_snapshot()
     }
 
     /// Makes the heads unconfirmed if 0.2.0 has imported them, and no peer has sent a full status.

@@ -40,6 +40,8 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
     let converted = repair::StoredRepair {
         skip_epochs: None,
         preceding_ids: None,
+        void_ids: None,
+        awaits_marked_deletions: None,
         peers: peers.collect(),
         has_requested: stored.has_requested,
         abandoned_ids: load_singleton(Singleton::AbandonedPeers, database)?,
