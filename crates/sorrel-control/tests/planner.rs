@@ -473,3 +473,17 @@ fn cancels_the_moves_to_a_node_that_dies() {
     assert!(model.map.list_shards().all(|(_, entry)| entry.is_stable()));
     assert_eq!(model.run_moves(), 0);
 }
+
+/// It takes a fraction of a second. With a scan of the source's shards for each move, it takes minutes.
+#[test]
+fn plans_the_growth_of_three_nodes_with_many_shards_in_linear_time() {
+    const SHARD_COUNT: u32 = 1 << 16;
+    let mut model = Model::with_capacity(3, SHARD_COUNT / 4, 3, 3);
+    model.add_nodes(3..6);
+    let started_at = std::time::Instant::now();
+
+    let moves = plan_moves(&model.map, &BTreeSet::new(), &BTreeSet::new());
+
+    assert_eq!(moves.len() as u32, 3 * SHARD_COUNT / 2);
+    assert!(started_at.elapsed() < Duration::from_secs(60));
+}

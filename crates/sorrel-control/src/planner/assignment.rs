@@ -100,6 +100,13 @@ struct Assignment<'survey> {
     reduced_zones: BTreeSet<usize>,
 }
 
+/// A lower one is better.
+type MoveRank = (i8, bool, bool);
+
+/// The shards that may move for balance, by source and target, so that no move scans all shards of its
+/// source. An entry may be outdated.
+type MoveQueues = BTreeMap<usize, BTreeMap<usize, BTreeSet<(MoveRank, usize)>>>;
+
 /// The conditions on the target of a move.
 #[derive(Clone, Copy)]
 struct TargetLimit {
@@ -414,9 +421,11 @@ impl<'survey> Assignment<'survey> {
             let sources = sources.filter(|(_, node)| node.pod.is_some());
             let mut sources: BTreeSet<_> =
                 (sources.map(|(index, node)| (node.shards.len(), index))).collect();
+            let mut queues = MoveQueues::new();
             while let Some((_, from)) = sources.pop_last() {
-                if let Some((shard, to)) = self.find_balancing_move(from) {
+                if let Some((shard, to)) = self.find_balancing_move(from, &mut queues) {
                     self.move_replica(shard, from, to);
+                    self.queue_balancing_moves(shard, &mut queues);
                     sources.insert((self.nodes[from].shards.len(), from));
                     has_moved = true;
                 }
@@ -424,32 +433,52 @@ impl<'survey> Assignment<'survey> {
         }
     }
 
-    fn find_balancing_move(&self, from: usize) -> Option<(usize, usize)> {
+    /// Adds the moves that a change of `shard` has allowed or made cheaper.
+    fn queue_balancing_moves(&self, shard: usize, queues: &mut MoveQueues) {
+        for &from in &self.shards[shard].planned {
+            for (&to, queue) in queues.get_mut(&from).into_iter().flatten() {
+                let rank = self.rank_balancing_move(shard, from, to);
+                queue.extend(rank.map(|rank| (rank, shard)));
+            }
+        }
+    }
+
+    fn find_balancing_move(&self, from: usize, queues: &mut MoveQueues) -> Option<(usize, usize)> {
         let shards = &self.nodes[from].shards;
-        let pod = self.nodes[from].pod?;
-        let targets = self.targets[&pod].nodes.iter();
+        let targets = self.targets[&self.nodes[from].pod?].nodes.iter();
         let mut targets = targets
             .take_while(|(shard_count, _)| shard_count + 1 < shards.len())
             .filter(|(_, to)| self.nodes[*to].space.has_room(0, MAX_RECEIVED_PERCENT));
-        targets.find_map(|(_, to)| {
-            let movable = shards.iter().copied().filter(|shard| {
-                self.shards[*shard].pod == pod
-                    && self.keeps_zones(*shard, from, *to)
-                    && self.can_move(*shard, from, *to, TargetLimit::OPTIONAL)
-            });
-            let best = movable.min_by_key(|shard| {
-                let Shard {
-                    current,
-                    planned,
-                    is_busy,
-                    ..
-                } = &self.shards[*shard];
-                // Changing the target of a planned move costs nothing.
-                let cost = i8::from(current.contains(&from)) - i8::from(current.contains(to));
-                (cost, *is_busy, planned != current)
-            });
-            Some((best?, *to))
+        targets.find_map(|&(_, to)| {
+            let build_entry = |shard| Some((self.rank_balancing_move(shard, from, to)?, shard));
+            let queue = (queues.entry(from).or_default().entry(to))
+                .or_insert_with(|| shards.iter().copied().filter_map(build_entry).collect());
+            loop {
+                let entry @ (_, shard) = queue.pop_first()?;
+                match build_entry(shard) {
+                    Some(current_entry) if current_entry == entry => return Some((shard, to)),
+                    current_entry => queue.extend(current_entry),
+                }
+            }
         })
+    }
+
+    /// Returns `None` if the move is not allowed.
+    fn rank_balancing_move(&self, shard: usize, from: usize, to: usize) -> Option<MoveRank> {
+        let Shard {
+            pod,
+            current,
+            planned,
+            is_busy,
+            ..
+        } = &self.shards[shard];
+        let is_allowed = self.nodes[from].pod == Some(*pod)
+            && planned.contains(&from)
+            && self.keeps_zones(shard, from, to)
+            && self.can_move(shard, from, to, TargetLimit::OPTIONAL);
+        // Changing the target of a planned move costs nothing.
+        let cost = i8::from(current.contains(&from)) - i8::from(current.contains(&to));
+        is_allowed.then(|| (cost, *is_busy, planned != current))
     }
 
     /// Returns the emptiest node of its pod in the zones that the other replicas of `shard` use least.

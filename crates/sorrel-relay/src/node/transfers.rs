@@ -45,8 +45,8 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 const ACTIVE_PULL_AGE: Duration = Duration::from_secs(4);
 
 /// Each visit of all transfers takes time in proportion to the shards, and so does each map that their
-/// proposals cause. With more transfers than this, both happen once per [`BATCH_INTERVAL`].
-const MAX_UNBATCHED_COUNT: usize = 256;
+/// proposals cause. If the transfers times the shards exceed this, both happen once per [`BATCH_INTERVAL`].
+const MAX_UNBATCHED_WORK: usize = 256 * 256;
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// It never has a value.
@@ -162,7 +162,7 @@ impl Transfers {
         if !context.generations.is_start_confirmed() {
             return Ok(());
         }
-        let can_propose = self.transfers.len() <= MAX_UNBATCHED_COUNT;
+        let can_propose = !self.is_batched(context);
         self.advance_transfer(context, pulls, outcome.shard, can_propose)?;
         let index = get_class_index(outcome.purpose, outcome.is_import);
         while self.classes[index].has_slot(outcome.is_import)
@@ -231,8 +231,12 @@ impl Transfers {
     }
 
     /// Returns whether [`Self::advance_transfers`] should run in this tick.
-    pub fn is_visit_due(&self, now: Duration) -> bool {
-        self.transfers.len() <= MAX_UNBATCHED_COUNT || now >= self.next_batch_at
+    pub fn is_visit_due(&self, context: &Context) -> bool {
+        !self.is_batched(context) || context.now >= self.next_batch_at
+    }
+
+    fn is_batched(&self, context: &Context) -> bool {
+        self.transfers.len() * context.map.get_layout().get_shard_count() > MAX_UNBATCHED_WORK
     }
 
     /// Visits all transfers: starts the pulls that are due, and proposes the end of those that are durable.
@@ -245,7 +249,7 @@ impl Transfers {
         if !context.generations.is_start_confirmed() {
             return Ok(());
         }
-        let can_propose = self.is_visit_due(context.now);
+        let can_propose = self.is_visit_due(context);
         if can_propose {
             self.next_batch_at = context.now + BATCH_INTERVAL;
         }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use sorrel_relay::map::MapChange;
 use sorrel_relay::message::{PeerMessage, SyncQuery};
 use sorrel_relay::{Input, RateOverrides};
+use sorrel_store::ShardId;
 use sorrel_wire::codec;
+use sorrel_wire::frame::NodeId;
 
 use crate::cluster::*;
 
@@ -78,4 +81,29 @@ fn concurrent_imports_use_all_sources_equally() {
         }
     }
     assert_eq!(request_counts, [4, 4]);
+}
+
+/// Each new map costs every node time in proportion to the shards.
+#[test]
+fn moves_in_a_map_of_many_shards_end_in_few_batches() {
+    let mut cluster = Cluster::start(&build_config(3, 3, 2048), |_| {});
+    cluster.add_node(3);
+    cluster.run_for(SECOND);
+    let (shards, from, to) = ((0..64).map(ShardId), NodeId(0), NodeId(3));
+    for shard in shards.clone() {
+        (cluster
+            .map
+            .apply_change(&MapChange::StartMove { shard, from, to }))
+        .unwrap();
+    }
+    cluster.send_input(0, Input::Map(cluster.map.clone().into()));
+
+    let mut batch_count = 0;
+    while !(shards.clone()).all(|shard| cluster.map.get_shard(shard).is_stable()) {
+        let version = cluster.map.get_version();
+        cluster.wait_until(|cluster| cluster.map.get_version() > version);
+        batch_count += 1;
+    }
+
+    assert!(batch_count <= 4, "batch_count={batch_count}");
 }
