@@ -17,5 +17,8 @@ instead of for two to four epochs. In the second case the number has risen, and 
 **Remainder.** Removed cells still return after any loss number, a new control group or a restart during the offer, and with a replica that is restored from a backup. That one could delete its copy and import the shard again.
 But it would then copy terabytes instead of a difference, and a second fault meanwhile would lose what its old copy had. Permanent tombstones would decide it, at 20 bytes per replica for every cell that was ever delivered.
 
+A restored replica could also remove the cells that no other replica has, while the loss number is unchanged. But it receives new writes while it joins, often before the others do, and the store keeps no arrival order that tells those from the old ones.
+A wrong tombstone would spread, and lose a confirmed cell, whereas this bug only delays a blob. So that was not built. The remainder is not undecidable: it loses nothing, and gives no wrong answer.
+
 **Test.** `test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement` in `regressions/tests/test_conditional_offers.py`, and the simulator's two `lost_node_that_returns_after_disk_replacements_*`, of which one requires the last copy.
 `test_restored_node_does_not_refill_a_mailbox` is the expected failure.

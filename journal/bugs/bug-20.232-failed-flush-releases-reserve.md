@@ -48,5 +48,6 @@ The control and the test then passed in 8 of 8 and 10 of 10 runs, at a load aver
 during which the log is not trimmed: removals stop after 9/16 of the reserve in log frames.
 
 **Test.** In `sorrel-store`, `merge_space::all_removals_complete_while_another_program_keeps_filling_the_disk`, `removals_continue_while_a_merge_borrows_the_reserve_file` and `*despite_a_concurrent_write`.
-`test_removals_continue_if_disks_fill_before_a_checkpoint` in `regressions/` usually passes, and keeps its marker for the races.
-`removals_continue_on_a_filled_disk_while_a_flush_exceeds_the_reserve` is the expected failure of the waiting flush.
+`test_removals_continue_if_disks_fill_after_a_checkpoint` in `regressions/` was the control of a test that filled them before one. That test depended on the races, so it could neither pass nor fail for certain.
+The expected failures are now both on a simulated disk: `all_removals_complete_while_another_program_takes_each_released_block` for the races, and `removals_continue_on_a_filled_disk_while_a_flush_exceeds_the_reserve` for the waiting flush.
+Rarer commits of acks would pass the second, but fix nothing: each delivery also waits for a commit, which takes 12 KiB of the log.

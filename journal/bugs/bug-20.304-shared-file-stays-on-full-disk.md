@@ -22,5 +22,5 @@ A shared file that is mostly merged also causes space pressure, so that its last
 **Remainder.** A merge includes all newer layers, and garbage is removed by a merge of the whole shard, whose live cells must fit the reserve. Counting the live cells of each shared run
 would free only the files of the last 3 minutes, so it was not built. A general fix needs files that shrink in place.
 
-**Test.** `removals_free_space_on_a_filled_disk_beside_more_live_cells_than_the_reserve_holds` in `sorrel-store` is the expected failure. `test_shared_file_without_live_cells_is_freed_on_a_full_disk`
-usually passes, depending on the timing of a checkpoint.
+**Test.** The expected failures are `removals_free_space_on_a_filled_disk_beside_more_live_cells_than_the_reserve_holds` in `sorrel-store`, and `test_removals_free_space_beside_older_live_cells` on real processes.
+Its 8 MiB of live cells exceed the reserve in every run. It replaces a trigger of 100 idle groups, which depended on the timing of a checkpoint. `test_shared_file_without_live_cells_is_freed_on_a_full_disk` shows the fixed part.

@@ -22,8 +22,7 @@ def pytest_collection_modifyitems(config, items):
         marker = item.get_closest_marker("known_issue")
         if marker and not config.getoption("control"):
             reason = f"journal/bugs/bug-{marker.args[0]}-*.md"
-            strict = not marker.kwargs.get("is_intermittent")
-            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=strict))
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
 
 
 @pytest.fixture

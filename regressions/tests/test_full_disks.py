@@ -180,20 +180,16 @@ while True:
 """
 
 
-@pytest.mark.known_issue("20.232", is_intermittent=True)
 @pytest.mark.parametrize("blob_count", [2, 8])
-def test_removals_continue_if_disks_fill_before_a_checkpoint(
-    root, blob_count, has_trigger, timeout_s
-):
-    """A flush of 2 blobs fits the reserve. The control fills the disks after the checkpoint."""
+def test_removals_continue_if_disks_fill_after_a_checkpoint(root, blob_count, timeout_s):
+    """Bug 20.232. A merge of 2 blobs fits the reserve."""
     cluster = start_cluster_on_volumes(root, "256m")
     directories = [cluster.get_data_directory(name) for name in cluster.nodes]
     phone, laptop = create_group(cluster, "phone laptop")
     blobs = [os.urandom(MIB) for _ in range(blob_count)]
     phone.send_blobs(blobs)
-    if not has_trigger:
-        log_files = [path for directory in directories for path in directory.glob("log-?")]
-        require_condition(lambda: not any(map(os.path.getsize, log_files)), "a log is not empty")
+    log_files = [path for directory in directories for path in directory.glob("log-?")]
+    require_condition(lambda: not any(map(os.path.getsize, log_files)), "a log is not empty")
     for directory in directories:
         subprocess.Popen([sys.executable, "-c", APPEND_PROGRAM, directory / "other-file"])
     # The next checkpoint of each node finds the disk full.

@@ -126,36 +126,43 @@ fn removals_continue_while_a_merge_borrows_the_reserve_file() {
     (node.remove_cells(list_mailbox_indexes()[0], 100..101)).unwrap();
 }
 
+/// Removes `cell_count` cells, while another program takes all free blocks after each `fill_period`
+/// operations. Returns whether all removals become durable.
+fn remove_beside_another_program(cell_count: u32, fill_period: u64) -> Result<bool, StoreError> {
+    let mut node = Node::create(StoreOptions {
+        reserve_file_bytes: 4 << 20,
+        ..StoreOptions::default()
+    });
+    let list_batches = || (0..cell_count).step_by(64).map(|first| first..first + 64);
+    for (index, batch) in (1..).zip(list_batches()) {
+        node.append_cells(0, batch).unwrap();
+        node.append_cells(index % 16 + 1, 0..1).unwrap();
+    }
+    node.run_seconds(25);
+    node.disk.fill_periodically(fill_period);
+    for batch in list_batches() {
+        node.run_seconds(1);
+        node.remove_cells(0, batch)?;
+    }
+    node.run_seconds(2);
+    Ok(node.store.poll_durable_position()? == node.store.get_applied_position())
+}
+
 #[test]
 fn all_removals_complete_while_another_program_keeps_filling_the_disk() {
-    const RESERVE_BYTES: u64 = 4 << 20;
     for (cell_count, fill_period) in itertools::iproduct!([2048, 8192], (23..220).step_by(29)) {
-        let mut node = Node::create(StoreOptions {
-            reserve_file_bytes: RESERVE_BYTES,
-            ..StoreOptions::default()
-        });
-        let list_batches = || (0..cell_count).step_by(64).map(|first| first..first + 64);
-        for (index, batch) in (1..).zip(list_batches()) {
-            node.append_cells(0, batch).unwrap();
-            node.append_cells(index % 16 + 1, 0..1).unwrap();
-        }
-        node.run_seconds(25);
-        node.disk.fill_periodically(fill_period);
-        for batch in list_batches() {
-            node.run_seconds(1);
-            let result = node.remove_cells(0, batch.clone());
-            assert!(
-                result.is_ok(),
-                "{result:?} for batch={batch:?} with cell_count={cell_count} and fill_period={fill_period}"
-            );
-        }
-        node.run_seconds(2);
-        let expected_position = node.store.get_applied_position();
-        assert_eq!(
-            node.store.poll_durable_position().unwrap(),
-            expected_position
+        let result = remove_beside_another_program(cell_count, fill_period);
+        assert!(
+            matches!(result, Ok(true)),
+            "{result:?} with cell_count={cell_count} and fill_period={fill_period}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 20.232: DiskFull")]
+fn all_removals_complete_while_another_program_takes_each_released_block() {
+    assert!(remove_beside_another_program(2048, 1).expect("known issue 20.232"));
 }
 
 #[test]
