@@ -1,7 +1,5 @@
 # 32.10 A slow node is worse than a dead one
 
-Open in part: see the remainder.
-
 **Found by** a model that tested 0.4.0 at its limits.
 
 **Symptom.** With one of three nodes at a quarter of the speed, the p99 confirm was 5.8 s for as long as that lasted, and nodes failed up to 127 writes a second.
@@ -21,7 +19,18 @@ delayed the hedges of its own writes.
 
 Real processes at 300 and 650 sends/s had 289 and 770 ms with the slow node, and 459 and 729 ms with it dead. That was one run each before this fix, on a machine so busy that up to half of it was the generator's lag.
 
-**Remainder.** A dead node closes its links at once, and a slow one is noticed only by its queue. So the first seconds are still worse, and so is the p99.9 afterwards (150 against 42 ms).
-Gateways now [compare their coordinators' answers](../decisions/zone-outage.md#a-node-that-becomes-slow), which lowers the first p99 to between 72 and 184 ms.
+**The first seconds.** A dead node closes its links at once, and a slow one is noticed only by its queue. Gateways [compare their coordinators' answers](../decisions/zone-outage.md#a-node-that-becomes-slow) every 100 ms, but a slow node's
+answers are late and few. So it got writes for another 230 ms, and those were all the slow ones. A gateway now also counts the writes that are still open, at every tick. It avoids a node once four consecutive ones are over the same threshold, and another
+node has answered a later one in time.
 
-**Test.** `node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one` in the relay simulator. `first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one` is the expected failure: 72 to 190 ms against 37.
+| The p99 of the first 5 s, against 34 to 38 ms with a dead node | Seeds | |
+|---|---|---|
+| Answers, every 100 ms | 8 | 74 to 404 ms |
+| Answers, every 30 or 50 ms, which often has too few of them | 8 | 40 to 534 ms |
+| Open writes too, every 100 ms | 12 | 44 to 240 ms |
+| **Open writes too, every 10 ms** | 12 | 38 to 44 ms |
+
+**Cost.** A pause of about 70 ms looks the same, and moves that node's writes to others for a second. So the rule applies only while no node is avoided, which excludes a slow node beside a dead one. It repeats no write.
+The writes that the node got before it was noticed still wait in its queue, for up to about 0.3 s. It was not measured on a large cluster.
+
+**Test.** `node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one` and `first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one` in the relay simulator.

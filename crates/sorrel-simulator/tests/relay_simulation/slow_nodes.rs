@@ -63,14 +63,13 @@ fn measure_p99(cluster: &mut Cluster, duration: Duration) -> Result<Duration, Vi
 }
 
 #[test]
-#[should_panic(expected = "known issue 32.10")]
 fn first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one() {
     for seed in 0..4 {
         let [dead_p99, _] = measure_fault(seed, |cluster| cluster.kill_node(C)).unwrap();
         let [slow_p99, _] =
             measure_fault(seed, |cluster| cluster.slow_down_cpu(C, 4 * SLOWDOWN)).unwrap();
 
-        assert!(slow_p99 <= 2 * dead_p99, "known issue 32.10");
+        assert!(slow_p99 <= 2 * dead_p99, "{slow_p99:?} {dead_p99:?}");
     }
 }
 
