@@ -24,6 +24,8 @@ mod reading;
 #[cfg(test)]
 mod resource_tests;
 mod roster_calls;
+#[cfg(test)]
+mod seal_tests;
 mod send_keys;
 #[cfg(test)]
 mod send_tests;

@@ -37,6 +37,8 @@ pub(crate) struct Membership {
     is_slot_empty: bool,
     /// That read was sent after a seal of this epoch had been seen.
     is_seal_unexplained: bool,
+    /// An empty slot has made the session forget a seal of this epoch.
+    has_forgotten_seal: bool,
     log_state: LogState,
     log_check_backoff: Backoff,
     /// Delays the next read of a device that has no mailbox to subscribe to.
@@ -259,7 +261,8 @@ impl Membership {
         } else if !is_removed && !is_blocked && !is_epoch_usable(roster, identities, context) {
             // A copy adds itself. Otherwise the epoch is sealed without an entry.
             if roster.get_listing(identities.get_current_id()).is_none() {
-                return self.start_copy_step(roster, identities, permits, context);
+                let is_permitted = permits.may_continue_lost_log;
+                return self.start_copy_step(is_permitted, roster, identities, context);
             }
             if !permits.may_end_sealed_epoch && !context.timers.is_expired(Timer::UnexplainedSeal) {
                 return self.await_lost_entry(roster, context);
@@ -279,16 +282,16 @@ impl Membership {
     /// Lets a copy claim its entry, each time directly after a check of the log.
     fn start_copy_step(
         &mut self,
+        may_continue_lost_log: bool,
         roster: &Roster,
         identities: &Identities,
-        permits: ClaimPermits,
         context: &mut Context,
     ) -> StorageResult {
         let may_claim = match self.log_state {
             LogState::Unchecked => false,
             LogState::Intact => true,
             LogState::Lost => {
-                permits.may_continue_lost_log || context.timers.is_expired(Timer::UnexplainedSeal)
+                may_continue_lost_log || context.timers.is_expired(Timer::UnexplainedSeal)
             }
         };
         if may_claim {
@@ -389,7 +392,12 @@ impl Membership {
             (Step::ReadEntry { follows_seal }, None) => {
                 self.is_slot_empty = true;
                 // A claim would fork the log if the relay has lost the entry together with the seal.
-                context.session.forget_earlier_seals();
+                // A gateway keeps its connections during that loss, so each seal must be seen again, after a new
+                // subscription has checked for it.
+                match follows_seal && !std::mem::replace(&mut self.has_forgotten_seal, true) {
+                    true => context.session.forget_seals(),
+                    false => context.session.forget_earlier_seals(),
+                }
                 self.is_seal_unexplained = follows_seal
                     && (roster.get_epoch())
                         .is_some_and(|epoch| context.session.has_seen_seal(epoch));
