@@ -102,8 +102,6 @@ enum LinkCodeCheck {
     Open(Requests),
     /// The claim that revokes a note whose digests differ from the current ones.
     Revoking(Requests),
-    /// The claim that tells the new device of a second group.
-    Conflicting(Requests),
     Done(ChangeResult),
 }
 
@@ -536,11 +534,7 @@ impl LinkCodeCheck {
                 .and_then(|value| open_reservation_note(&value, public_identity, change_id))
                 .and_then(ReservationNote::into_digests)
                 .is_some_and(|noted_digests| Some(&*noted_digests) != digests);
-            *self = if owner_id != Some(group_id) {
-                let slot = Slot::for_conflict(public_identity);
-                let claim = WriteOperation::ClaimSlot(slot.seal(&()));
-                Self::Conflicting(Requests::new(&slot.get_address(), claim))
-            } else if !is_unused {
+            *self = if !is_unused {
                 Self::Done(Err(Rejection::LinkCodeUsed))
             } else if is_stale {
                 let slot = Slot::for_reservation_note(public_identity, change_id);
@@ -549,10 +543,6 @@ impl LinkCodeCheck {
             } else {
                 Self::Done(Ok(()))
             };
-        }
-        if let Self::Conflicting(requests) = self {
-            requests.poll(context)?;
-            *self = Self::Done(Err(Rejection::LinkCodeUsed));
         }
         if let Self::Revoking(requests) = self {
             requests.poll(context)?;

@@ -186,10 +186,7 @@ impl Membership {
                 return Ok(entries);
             };
             self.operation = None;
-            let mut value = responses.pop().and_then(get_slot_value);
-            if matches!(step, Step::ReadWelcome) && responses != [WriteResponse::Slot(None)] {
-                value = None;
-            }
+            let value = responses.pop().and_then(get_slot_value);
             if matches!(step, Step::CheckLog) {
                 self.apply_log_check(&responses);
             }
@@ -242,12 +239,7 @@ impl Membership {
             // A device that was removed in format version 1 has no epoch either.
             let public_identity = &identities.get_first().public_identity;
             if !roster.has_removed(identities) && self.plan_welcome_read(public_identity, context) {
-                let mut requests = read(Slot::for_conflict(public_identity));
-                requests.push(
-                    &Slot::for_welcome(public_identity).get_address(),
-                    WriteOperation::ReadSlot,
-                );
-                self.start_step(Step::ReadWelcome, requests);
+                self.start_step(Step::ReadWelcome, read(Slot::for_welcome(public_identity)));
             }
             return Ok(());
         };

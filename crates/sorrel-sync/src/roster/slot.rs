@@ -157,15 +157,6 @@ impl Slot {
         )
     }
 
-    /// Returns the slot that a second group claims, so that the owner of `public_identity` joins neither.
-    pub fn for_conflict(public_identity: &PublicIdentity) -> Self {
-        Self(
-            public_identity
-                .bootstrap_secret
-                .derive("conflict slot", &[]),
-        )
-    }
-
     /// Returns the slot in which the owner of `public_identity` finds its first epoch.
     pub fn for_welcome(public_identity: &PublicIdentity) -> Self {
         Self(public_identity.bootstrap_secret.derive("welcome slot", &[]))
