@@ -8,7 +8,7 @@ Open.
 
 **Cause**, read from the source. A link code is the only credential of an addition, and a roster change needs one member.
 
-**Attempt.** Each part was examined on paper, and needs a new feature.
+**Options.** Each part was examined on paper, and needs a new feature.
 
 | Part | Why no rule on the present messages fixes it | Needs |
 |---|---|---|
@@ -18,7 +18,15 @@ Open.
 | Forward secrecy | A dormant device cannot confirm a new key, and must open every cell when it wakes. | A ratchet with stored keys for each skipped cell |
 | Modified node | A majority of three tolerates crashes, not a replica that lies. | Byzantine quorums, with signed votes that devices check |
 
-A second look at the link code found no fix either. The new device and the relay see the same if the user meant the group that adds it first, or the one that comes second. The second adder, which gets `LinkCodeUsed`, could seal a signal that stops the device. But the device has joined and may have sent blobs by then, and whoever saw the code could stop a rightful member for good. A wait before joining does not help, since the user's `add` can be arbitrarily late.
+**Built attempt.** In "Try a slot with which a second adder stops a device from joining", the adder that gets `LinkCodeUsed` claims a slot, and the new device ignores its welcome if that slot has a value. It is reverted, after these runs on real processes:
+
+| Order | Result |
+|---|---|
+| The stranger adds, the user adds, and the device syncs. | It joins no group. This is the order of the test below. |
+| The stranger adds, and the device syncs, as one does that shows its code. | It joins the stranger's group, as before. |
+| The user adds, the stranger adds, and the device syncs. | It joins no group, although `add` has succeeded. That is a new bug. |
+
+The new device and the relay see the same if the user meant the group that adds it first, or the one that comes second. A wait before joining does not help, since the user's `add` can be arbitrarily late.
 
 An independent model upheld this for the present messages only. One more stored fact, the second code of the table, tells the two groups apart, so the bug stays open.
 

@@ -19,6 +19,10 @@ For any other member the sender and the relay have the same bytes in these execu
 
 Only the laptop and the relay have stored that removal. `sent`, `synced` or a deletion ([30.3](bug-30.3-removed-device-erases-notes.md)) would be a wrong answer in the second, so the first waits too.
 
-An independent model upheld this for a loss of all shards. It does not cover a recorded loss that spares the shard of the next roster slot: if that slot is empty, nobody has ended the epoch. That was found by reading, and not built.
+An independent model upheld this for a loss of all shards. It does not cover a recorded loss that spares the shard of the next roster slot: if that slot is empty, nobody has ended the epoch. That was found by reading, and not built, for these reasons:
+
+- Any running member whose mailbox is intact already ends the wait (`waits_for_no_dormant_member_if_any_running_member_has_an_intact_mailbox`). So it would help only if all running members have lost theirs.
+- A loss notice names only the subscribed mailbox's shard, and a slot has no read key. The answer to a slot's read would need a new field.
+- A surviving marker in a peer's unsealed mailbox needs no such field, and proves nothing: a shard that continues from one replica can have the marker and lack the later seal.
 
 **Test.** `test_new_blob_becomes_sent_beside_a_dormant_member`, an expected failure. `no_blob_is_sent_after_a_loss_beside_a_dormant_restricted_member` fails with the attempt.
