@@ -12,6 +12,9 @@ The same remains if a device that joined later releases before any earlier holde
 **Why it has no fix.** The added device knows nothing about those records but what its adder has told it, and the relay cannot tell two devices from one. So whatever the two can
 release, the adder can release alone, which the shares exist to prevent. Cells that are already stored have their IDs, and one share says nothing about their release keys.
 
-**Attempt.** None for the second case. It needs a release watermark for each epoch, where statuses have one for all.
+A second model tried to refute that with one more stored fact, and failed. A spare share for later devices, wherever it is stored, must be readable with what the adder hands over, and the adder can add a device that it runs itself.
+A spare share that only the dormant member or the author unlocks needs one of the two, which are the devices that are absent.
+
+**Attempt.** None for the second case. It needs a release watermark for each epoch, where statuses have one for all. Such a device already takes over last, so every earlier holder must have been silent for weeks.
 
 **Test.** `two_holders_with_one_share_release_the_copies_of_a_destroyed_author` in the simulator's tests, an expected failure.

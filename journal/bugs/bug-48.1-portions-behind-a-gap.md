@@ -1,6 +1,6 @@
 # 48.1 A backlog above the free space stalls behind evicted blobs or a roster change
 
-Fixed, except behind lost blobs and in a browser. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
+Fixed, except in a browser, and for one case of lost blobs. It is the remainder of [31.3](bug-31.3-backlog-exceeds-free-space.md).
 
 **Found by** the model that fixed that bug, from its design.
 
@@ -17,6 +17,11 @@ A browser states no free space, so there only `maxDatabaseBytes` causes portions
 
 **Cost.** A pass downloads all undrained mailboxes. A gap costs up to two more passes. A member that hears from the device in the new epoch releases nothing from the old mailbox. A member of 0.4.0 answers no such poll in full.
 
-**Still open.** A gap that no member can fill needs a loss report, and so a drain: its records may be inside a skipped transfer. A browser states no free space, and its reserve is too small for an estimate.
+**Fix of lost blobs.** A pass reports a gap as lost under the invariant in `portions.rs`: it has read every mailbox, every member has answered that it lacks the gap, and no skipped message may have one of its records, a deletion, or a record of an earlier ID.
+A skipped transfer of several records counts unless a member without a copy has sent it, whose answer names all that it has. Until the report, the messages behind the gap stay skipped. Stored as orphans, they had left no room to apply them.
 
-**Tests.** `portions::*`, and the profile `sized-disks`. `receives_a_backlog_that_follows_lost_blobs` and `test_browser_receives_a_backlog_above_its_quota` are expected failures.
+The other members are then usually backups, which lack the backlog too, and acknowledge none of it before their own loss report. So a pass uploads the records that they request, and its polls say that it lacks the ends of its own loss reports. Such an interim answer names every branch of that stream, and needs the same proof.
+
+**Still open.** By reading, and without a test: transfers of a former or restored member behind the lost blobs must all be stored before the report, and may exceed the free space. A browser states no free space, and its reserve is too small for an estimate.
+
+**Tests.** `portions::*`, and the profile `sized-disks`. `test_browser_receives_a_backlog_above_its_quota` is an expected failure.

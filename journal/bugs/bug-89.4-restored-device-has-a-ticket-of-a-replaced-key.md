@@ -10,7 +10,7 @@
 
 **Cost.** One slot of 16 KiB per registered device and root rotation.
 
-**Remainder**, by reading and not reproduced: the published ticket expires after 180 days, so a backup whose own ticket has expired too finds no valid one.
+**Remainder.** The published ticket expires after 180 days, so a backup whose own ticket has expired too finds no valid one.
 Publishing every renewal would end that, but slots are never released: 8 million devices would add 1.6 TB a year, before replication.
 
-**Test.** `test_restored_device_wakes_a_peer_after_a_root_rotation` in `regressions/tests/test_root_rotation.py`.
+**Test.** `test_restored_device_wakes_a_peer_after_a_root_rotation` in `regressions/tests/test_root_rotation.py`. For the remainder, the simulator's `restored_device_wakes_a_peer_whose_first_ticket_has_expired` is an expected failure.

@@ -57,6 +57,41 @@ fn receives_a_backlog_in_portions_with_at_most_four_downloads() {
     }
 }
 
+/// Returns a laptop that has been online for 6 s, with too little space for its backlog.
+fn take_first_portion(blob_bytes: u32) -> (Simulation, DeviceHandle) {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    send_backlog(&mut simulation, author, blob_bytes);
+    simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE / 10);
+    (simulation, laptop)
+}
+
+#[test]
+fn stores_no_further_portion_until_the_app_prunes() {
+    let (mut simulation, laptop) = take_first_portion(5000);
+    let blob_count = simulation.list_inbox(laptop).len();
+
+    simulation.run_for(4 * MINUTE);
+    assert_eq!(simulation.list_inbox(laptop).len(), blob_count);
+
+    simulation.prune(laptop);
+    simulation.run_for(2 * MINUTE);
+    assert!(simulation.list_inbox(laptop).len() > blob_count);
+}
+
+#[test]
+fn fills_the_rest_of_a_portion_with_cells_of_the_next_blob() {
+    let (simulation, laptop) = take_first_portion(380_000);
+
+    assert_eq!(simulation.list_inbox(laptop).len(), 1);
+    // The other three blobs have 1,173 cells, of which the first pass stores a tenth at random.
+    let cell_count = simulation.count_stored_cells(laptop).data_cells;
+    assert!(cell_count < 1000, "cell_count={cell_count}");
+}
+
 #[test]
 fn receives_the_backlog_of_two_authors_in_a_group_of_three() {
     let mut simulation = Simulation::from_seed(1);
@@ -243,8 +278,8 @@ fn sender_of_a_pair_prunes_after_a_pass_of_one_commit() {
     assert_eq!(simulation.prune(phone), 5);
 }
 
+/// Bug 78.3.
 #[test]
-#[should_panic(expected = "known issue: 78.3")]
 fn full_sender_prunes_after_relay_data_loss() {
     let (mut simulation, phone) = fill_sender_of_pair();
     simulation.wipe_relay();
@@ -254,7 +289,74 @@ fn full_sender_prunes_after_relay_data_loss() {
         simulation.run_short_sync(phone, MINUTE);
     }
 
-    assert_eq!(simulation.prune(phone), 5, "known issue: 78.3");
+    assert_eq!(simulation.prune(phone), 5);
+}
+
+/// Returns how many blobs a full phone prunes that it has queued offline.
+fn prune_queued_blobs(has_data_loss: bool) -> u64 {
+    let mut simulation = Simulation::from_seed(9);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.send_blobs(phone, 5, 100);
+    if has_data_loss {
+        simulation.wipe_relay();
+    }
+    simulation.send_blobs(laptop, 1, 20_000);
+    simulation.run_for(MINUTE);
+    simulation.set_disk_space(phone, DiskSpace::Low);
+    for _ in 0..4 {
+        simulation.run_short_sync(phone, MINUTE);
+    }
+    simulation.prune(phone)
+}
+
+#[test]
+#[should_panic(expected = "known issue: 78.3")]
+fn full_sender_prunes_blobs_that_were_not_sent_before_relay_data_loss() {
+    assert_eq!(prune_queued_blobs(false), 5);
+    assert_eq!(prune_queued_blobs(true), 5, "known issue: 78.3");
+}
+
+/// Bug 78.3. If the old peer has pruned the blobs, only the phone can give them to its successor.
+#[test]
+fn full_sender_prunes_after_its_peer_was_replaced() {
+    let mut pruned_counts = Vec::new();
+    for (is_acknowledged, is_pruned, has_left) in
+        (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
+    {
+        let mut simulation = Simulation::from_seed(9);
+        let [phone, laptop] = simulation.create_group();
+        simulation.set_presence(laptop, Presence::Asleep);
+        send_until_sent(&mut simulation, phone, 5);
+        if !is_acknowledged {
+            simulation.set_presence(phone, Presence::Asleep);
+        }
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.send_blobs(laptop, 1, 20_000);
+        if is_pruned {
+            simulation.prune(laptop);
+        }
+        let successor = simulation.add_device(laptop);
+        simulation.run_for(MINUTE);
+        simulation.send_blobs(successor, 1, 20_000);
+        if has_left {
+            let change_id = simulation.request_departure(laptop, true).unwrap();
+            simulation.wait_for_change(laptop, change_id).unwrap();
+        } else {
+            simulation.remove_device(successor, laptop).unwrap();
+        }
+        simulation.run_for(MINUTE);
+        simulation.set_disk_space(phone, DiskSpace::Low);
+
+        for _ in 0..4 {
+            simulation.run_short_sync(phone, MINUTE);
+        }
+
+        pruned_counts.push(simulation.prune(phone));
+    }
+    assert_eq!(pruned_counts, [5; 8]);
 }
 
 #[test]
@@ -274,16 +376,21 @@ fn new_device_receives_a_backlog_that_follows_pruned_history() {
     assert_eq!(simulation.list_read_blobs(laptop), blobs);
 }
 
-#[test]
-#[should_panic(expected = "known issue: 48.1")]
-fn receives_a_backlog_that_follows_lost_blobs() {
+/// Returns whether a laptop reads its backlog behind three lost blobs. The only other member is an earlier backup of
+/// the author or of the holder. With `has_deletion`, that backup lacks a deletion that the laptop has.
+fn read_behind_lost_blobs(blob_bytes: u32, restored_index: usize, has_deletion: bool) -> bool {
     let mut simulation = Simulation::from_seed(11);
     let [author, holder, laptop] = simulation.create_group();
+    let backup = simulation.take_closed_backup([author, holder][restored_index]);
+    if has_deletion {
+        let drafts = send_until_sent(&mut simulation, author, 1);
+        simulation.delete_blobs(author, &drafts);
+        simulation.run_until_converged();
+    }
     simulation.set_presence(laptop, Presence::Asleep);
-    let backup = simulation.take_closed_backup(holder);
-    send_until_sent(&mut simulation, author, 3);
+    let lost_blobs = send_until_sent(&mut simulation, author, 3);
     evict_copies(&mut simulation, laptop);
-    send_backlog(&mut simulation, author, 20_000);
+    let blobs = send_backlog(&mut simulation, author, blob_bytes);
     simulation.destroy(author);
     simulation.destroy(holder);
     let copy = simulation.restore_backup(&backup);
@@ -293,11 +400,29 @@ fn receives_a_backlog_that_follows_lost_blobs() {
     }
 
     run_pruning_app(&mut simulation, laptop);
+    run_pruning_app(&mut simulation, laptop);
 
-    assert!(
-        !simulation.list_read_blobs(laptop).is_empty(),
-        "known issue: 48.1"
-    );
+    simulation.list_lost_blobs(laptop) == lost_blobs
+        && simulation.list_read_blobs(laptop).ends_with(&blobs)
+}
+
+/// Bug 48.1.
+#[test]
+fn receives_a_backlog_that_follows_lost_blobs() {
+    for blob_bytes in [20_000, 700, 3000, 100_000] {
+        for restored_index in [1, 0] {
+            assert!(
+                read_behind_lost_blobs(blob_bytes, restored_index, false),
+                "blob_bytes={blob_bytes} restored_index={restored_index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn receives_a_backlog_that_follows_a_deletion_and_lost_blobs() {
+    assert!(read_behind_lost_blobs(20_000, 1, true));
+    assert!(read_behind_lost_blobs(20_000, 0, true));
 }
 
 #[test]

@@ -434,6 +434,33 @@ fn restored_device_wakes_a_peer_whose_first_ticket_follows_the_backup() {
     }
 }
 
+/// The original has acked each status with a renewed ticket.
+#[test]
+#[should_panic(expected = "known issue: 89.4")]
+fn restored_device_wakes_a_peer_whose_first_ticket_has_expired() {
+    assert!(count_wake_ups_by_backup(100 * DAY) > 0);
+    assert!(count_wake_ups_by_backup(200 * DAY) > 0, "known issue: 89.4");
+}
+
+fn count_wake_ups_by_backup(backup_age: std::time::Duration) -> u64 {
+    let mut simulation = Simulation::from_seed(23);
+    let [laptop, phone] = simulation.create_group();
+    simulation.register_push_endpoint(phone);
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(laptop);
+    simulation.run_sessions(backup_age, 20);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.destroy(laptop);
+    simulation.set_ignores_wake_ups(phone, true);
+    simulation.take_wake_up_count(phone);
+
+    let restored = simulation.restore_backup(&backup);
+    send_until_sent(&mut simulation, restored, 1);
+    simulation.run_for(10 * SECOND);
+
+    simulation.take_wake_up_count(phone)
+}
+
 /// The requester knows of the blob from the holder. The author's answer omits it, since it is in the outbox.
 #[test]
 fn stops_waking_low_memory_devices_for_a_blob_that_only_the_app_can_upload() {

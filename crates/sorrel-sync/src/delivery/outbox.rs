@@ -376,8 +376,8 @@ impl Outbox {
         self.rewound_seqs.insert(peer_id, seqs);
     }
 
-    /// Advances `sent` and `delivered`. The epoch is usable, and its tokens are checked.
-    pub fn advance_states(&mut self, group: &Group, history: &History, reader: &mut Reader) {
+    /// Advances `sent`. The epoch is usable and proven, and its tokens are checked.
+    pub fn advance_sent(&mut self, group: &Group, history: &History, reader: &mut Reader) {
         let sole_seqs = group
             .peers
             .is_empty()
@@ -388,18 +388,21 @@ impl Outbox {
                 .iterate_peer_ids()
                 .map(|id| self.find_announced_seq(stream, id, history));
             let sole_seq = sole_seqs.as_ref().and_then(|seqs| seqs.get(index).copied());
-            let sent_seq = uploaded_seqs
-                .min()
-                .or(sole_seq)
-                .unwrap_or(0)
-                .max(stream.sent_seq);
-            let delivered_seq = stream
-                .find_acknowledged_seq(history)
-                .min(sent_seq)
-                .max(stream.delivered_seq);
-            if (sent_seq, delivered_seq) != (stream.sent_seq, stream.delivered_seq) {
-                let stream = &mut self.stored.streams[index];
-                (stream.sent_seq, stream.delivered_seq) = (sent_seq, delivered_seq);
+            let sent_seq = uploaded_seqs.min().or(sole_seq).unwrap_or(0);
+            if sent_seq > stream.sent_seq {
+                self.stored.streams[index].sent_seq = sent_seq;
+            }
+        }
+    }
+
+    /// Advances `delivered`, up to `sent`. It needs no proof of the epoch: a member that this device does not know
+    /// has joined after those blobs were `sent`.
+    pub fn advance_delivered(&mut self, history: &History) {
+        for index in 0..self.stored.streams.len() {
+            let stream = &self.stored.streams[index];
+            let delivered_seq = stream.find_acknowledged_seq(history).min(stream.sent_seq);
+            if delivered_seq > stream.delivered_seq {
+                self.stored.streams[index].delivered_seq = delivered_seq;
             }
         }
     }

@@ -6,9 +6,12 @@
 //! [pass](crate::transport::status_pass) stores the first messages of that order that fit.
 //!
 //! Messages behind a *leading gap*, such as evicted blobs, would only fill the storage with orphans. They join the
-//! order once a holder has uploaded that gap, unless the whole backlog fits.
+//! order once a holder has uploaded that gap or it is reported as lost, unless the whole backlog fits.
 //!
-//! To the protocol, a pass that skips a cell is an interrupted drain. The relay sees which cells share a portion,
+//! **Invariant.** A pass reports a gap as lost only if a drain would: it has read every mailbox, every member has
+//! answered that it lacks the gap, and no skipped message [may affect it](Portions::may_affect_gap).
+//!
+//! Otherwise a pass that skips a cell is an interrupted drain to the protocol. The relay sees which cells share a portion,
 //! and no order within one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +26,7 @@ use crate::base::storage::{StorageError, StorageResult};
 use crate::history::{History, parse_records};
 use crate::message::envelope::{FRAGMENT_BYTES, MessageKind};
 use crate::message::{MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, ShareCopy};
+use crate::roster::Roster;
 use crate::transport::context::Context;
 
 /// With more free space, a device stores every cell. Three quarters of it hold the fragments of the largest blob,
@@ -51,8 +55,9 @@ const SAMPLED_CELL_COUNT: usize = 128;
 /// The order takes at most about a sixth of the free space.
 const FREE_BYTES_PER_ORDER_ENTRY: u64 = 64;
 
-/// The ID and the numbers of skipped cells and of records of each message. The inbox needs the first ones first.
-pub(crate) type BacklogOrder = Vec<(u64, u16, u16)>;
+/// The ID and the numbers of skipped cells, of records and of fragments of each message. The inbox needs the first
+/// ones first.
+pub(crate) type BacklogOrder = Vec<(u64, u16, u16, u16)>;
 
 #[derive(Default)]
 pub(crate) struct Portions {
@@ -72,6 +77,11 @@ struct Pass {
     portion_ids: BTreeSet<u64>,
     /// The storage that the cells of the portion still need.
     pending_bytes: u64,
+    /// The first message after the portion, and the free space that its cells must leave beside `pending_bytes`.
+    /// They use what the portion needs less than estimated, so the next pass downloads less.
+    next_message: Option<(u64, u64)>,
+    /// The portion is one message, which may have no room for its join until the app has pruned.
+    exceeds_estimate: bool,
     /// The portion is the rest of the order, so cells that have arrived since may be stored too.
     is_last: bool,
     skipped: BTreeMap<MessageId, SkippedMessage>,
@@ -93,9 +103,9 @@ struct MessageStart {
     record_count: u16,
 }
 
-/// Whether the first record of a message is behind a leading gap, how far it is beyond the head of its stream, and
-/// its sequence number.
-type Rank = (bool, u64, u64);
+/// Whether the first record of a message is behind a leading gap, how far it is beyond the head of its stream,
+/// whether most of its cells are skipped, and its sequence number.
+type Rank = (bool, u64, bool, u64);
 
 impl Portions {
     pub fn transfer_state(
@@ -137,15 +147,24 @@ impl Portions {
                 &context.database,
             )?),
         };
-        let (mut other_ids, mut other_bytes) = (BTreeSet::new(), 0);
+        let (mut other_ids, mut other_bytes, mut portion_bytes) = (BTreeSet::new(), 0, 0);
         for (&id, fragments) in groups.iter() {
             let cell_bytes = STORED_CELL_BYTES * fragments.len() as u64;
             if pass.portion_ids.contains(&id.message_id) {
                 pass.pending_bytes = pass.pending_bytes.saturating_sub(cell_bytes);
+                portion_bytes += cell_bytes;
             } else if id.kind != MessageKind::Status {
                 other_ids.insert(id);
                 other_bytes += cell_bytes + STORED_MESSAGE_BYTES;
             }
+        }
+        if let Some((next_id, spare_bytes)) = pass.next_message
+            && let Some(&id) = other_ids.iter().find(|id| id.message_id == next_id)
+            && let bytes = STORED_CELL_BYTES * groups[&id].len() as u64 + STORED_MESSAGE_BYTES
+            && pass.pending_bytes + portion_bytes + spare_bytes + bytes <= free_bytes
+        {
+            other_ids.remove(&id);
+            other_bytes -= bytes;
         }
         if other_ids.is_empty() {
             return Ok(other_ids);
@@ -264,39 +283,81 @@ impl Portions {
         Ok(gaps.take(MAX_REPAIR_RANGES).collect())
     }
 
+    /// Returns whether a skipped message may have a record of the gap that ends at `last`, or one that must precede
+    /// its loss report. The pass has read every mailbox.
+    ///
+    /// Only the first records of a transfer are known, so it counts unless its sender satisfies `is_asked`.
+    pub fn may_affect_gap(
+        &self,
+        last: RecordId,
+        roster: &Roster,
+        is_asked: impl Fn(DeviceId) -> bool,
+    ) -> bool {
+        let find_first_epoch = |id| roster.get_listing(id).map(|listing| listing.first_epoch);
+        let may_precede = |parent: RecordId| match parent.author == last.author {
+            true => parent.position.seq < last.position.seq,
+            false => {
+                roster.get_holder_id(parent.author) == roster.get_holder_id(last.author)
+                    && find_first_epoch(parent.author) < find_first_epoch(last.author)
+            }
+        };
+        // A message without its first fragment would be incomplete after a drain too.
+        let mut starts = (self.pass.iter().flat_map(|pass| &pass.skipped))
+            .filter_map(|(id, message)| Some((id.sender, message.start?)));
+        starts.any(|(sender, start)| {
+            start.parent.is_none_or(may_precede) || start.record_count > 1 && !is_asked(sender)
+        })
+    }
+
+    /// Returns whether the open subscription has had room for a portion.
+    pub fn has_portion(&self) -> bool {
+        (self.pass.as_ref()).is_some_and(|pass| !pass.portion_ids.is_empty())
+    }
+
+    /// Returns whether the pass has skipped a transfer from `sender`.
+    pub fn has_skipped_transfer(&self, sender: DeviceId) -> bool {
+        let mut ids = self.pass.iter().flat_map(|pass| pass.skipped.keys());
+        ids.any(|id| id.sender == sender && id.kind == MessageKind::Transfer)
+    }
+
     /// Stores the order of the messages that the pass has skipped. Returns whether the next pass should follow at
-    /// once, because this one has had room for all of its order, or the next will.
+    /// once, because this one has had room for all of its order, or the next will. The messages behind the leading `gaps` wait.
     pub fn finish_pass(
         &mut self,
-        (history, reassembly): (&History, &Reassembly),
-        may_arrive: impl Fn(&RecordRange) -> bool,
+        history: &History,
+        gaps: &[RecordRange],
         database: &mut Database,
     ) -> StorageResult<bool> {
-        let mut gaps = self.list_leading_gaps((history, reassembly), database)?;
-        gaps.retain(may_arrive);
         let Some(pass) = self.pass.take().filter(|pass| !pass.skipped.is_empty()) else {
             return Ok(false);
         };
         // One orphan shows that records wait for the gap, without which it is not deferred.
         let mut admitted_parents = BTreeSet::new();
-        for gap in &gaps {
-            let mut orphans = (history.get_stream(gap.author)).map(|stream| stream.scan_orphans(0));
-            let first = orphans.as_mut().map(|scan| scan.read_next(database));
-            if (first.transpose()?.flatten())
-                .is_none_or(|(_, orphan)| orphan.id.position.seq > gap.last.seq + 1)
-            {
+        for gap in gaps {
+            let orphan_seq = history.find_lowest_orphan_seq(gap.author, database)?;
+            if orphan_seq.is_none_or(|seq| seq > gap.last.seq + 1) {
                 admitted_parents.insert(gap.get_last_id());
             }
         }
         let mut messages = Vec::from_iter(pass.skipped.into_iter().map(|(id, message)| {
             // A message without its first fragment cannot be joined yet.
-            let (mut rank, mut record_count) = ((true, u64::MAX, 0), 1);
+            let (mut rank, mut record_count) = ((true, u64::MAX, true, 0), 1);
             if let Some(start) = message.start {
                 let is_admitted = start.parent.is_some_and(|id| admitted_parents.remove(&id));
-                rank = compute_rank(start.parent, if is_admitted { &[] } else { &gaps }, history);
+                rank = compute_rank(start.parent, if is_admitted { &[] } else { gaps }, history);
+                // Its stored cells must not keep out another stream's message, which would never free them.
+                rank.2 &= message.cell_count > id.fragment_count / 2;
                 record_count = start.record_count;
             }
-            (rank, (id.message_id, message.cell_count, record_count))
+            (
+                rank,
+                (
+                    id.message_id,
+                    message.cell_count,
+                    record_count,
+                    id.fragment_count,
+                ),
+            )
         }));
         messages.sort_unstable();
         let free_bytes = database.storage.estimate_free_bytes()?.unwrap_or(0);
@@ -310,7 +371,8 @@ impl Portions {
             (self.order).truncate(messages.partition_point(|&((is_blocked, ..), _)| !is_blocked));
         }
         let has_portion = !next_pass.portion_ids.is_empty() && !self.order.is_empty();
-        Ok(has_portion && (pass.is_last || pass.portion_ids.is_empty() || is_last))
+        let has_room = is_last && !next_pass.exceeds_estimate;
+        Ok(has_portion && (pass.is_last || pass.portion_ids.is_empty() || has_room))
     }
 }
 
@@ -327,21 +389,24 @@ impl Pass {
         // The orphans may also wait for a repair, so they must not keep every portion small.
         let mut applied_bytes =
             (history.count_orphans() * applied_record_bytes).min(free_bytes / 2);
-        for &(id, cell_count, record_count) in order {
+        let (mut next_message, mut exceeds_estimate) = (None, false);
+        for &(id, cell_count, record_count, fragment_count) in order {
             let content_bytes = u64::from(cell_count) * FRAGMENT_BYTES as u64;
             let stored_bytes = u64::from(cell_count) * STORED_CELL_BYTES
                 + u64::from(record_count) * STORED_MESSAGE_BYTES;
             // The transaction that joins a message needs its size once more.
-            largest_bytes = content_bytes.max(largest_bytes);
+            largest_bytes = largest_bytes.max(u64::from(fragment_count) * FRAGMENT_BYTES as u64);
             applied_bytes += u64::from(record_count) * applied_record_bytes;
             let spare_bytes = (largest_bytes + applied_bytes).max(free_bytes / SPARE_RATIO);
-            let needed_bytes = match portion_ids.is_empty() {
+            if pending_bytes + stored_bytes + spare_bytes > free_bytes {
+                if !portion_ids.is_empty() {
+                    next_message = Some((id, spare_bytes));
+                    break;
+                } else if content_bytes > free_bytes {
+                    break;
+                }
                 // The estimate must not keep out the next blob.
-                true => content_bytes,
-                false => pending_bytes + stored_bytes + spare_bytes,
-            };
-            if needed_bytes > free_bytes {
-                break;
+                exceeds_estimate = true;
             }
             portion_ids.insert(id);
             pending_bytes += stored_bytes;
@@ -351,6 +416,8 @@ impl Pass {
             is_last: portion_ids.len() == order.len(),
             portion_ids,
             pending_bytes,
+            next_message,
+            exceeds_estimate,
             skipped: BTreeMap::new(),
             samples: Vec::new(),
         })
@@ -437,7 +504,7 @@ fn compute_rank(parent: Option<RecordId>, gaps: &[RecordRange], history: &Histor
     };
     let distance = position.seq.saturating_sub(find_head_seq(author, history));
     let is_blocked = gaps.iter().any(|gap| gap.author == author);
-    (is_blocked, distance, position.seq)
+    (is_blocked, distance, true, position.seq)
 }
 
 fn find_head_seq(author: DeviceId, history: &History) -> u64 {

@@ -73,7 +73,7 @@ pub(crate) struct Answer {
     request: RepairRequest,
     /// What remains after the confirmed messages.
     progress: Progress,
-    /// `None` until the request is planned.
+    /// `None` until the whole request is planned.
     lacked: Option<Vec<LackedRecord>>,
     /// The last messages, confirmed or queued.
     messages: VecDeque<MessageKeys>,
@@ -200,6 +200,46 @@ impl Transfers {
         })
     }
 
+    /// Returns a part of the answer, for an interim status: the requested ranges that end at a record which this device
+    /// has reported as lost, and that satisfy `is_settled`. They have no attachments.
+    pub fn build_interim_answer(
+        &self,
+        peer_id: DeviceId,
+        is_settled: &dyn Fn(RecordId) -> bool,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<Option<RepairAnswer>> {
+        let Some(answer) = self
+            .answers
+            .get(&peer_id)
+            .filter(|answer| !answer.is_push())
+        else {
+            return Ok(None);
+        };
+        let mut lacked = Vec::new();
+        for &range in &answer.request.ranges {
+            let (id, shared_seq) = (
+                range.get_last_id(),
+                self.get_shared_seq(peer_id, range.author),
+            );
+            if history.is_skipped_end(id)
+                && history.iterate_deferred_ends().all(|(end, _)| end != id)
+                && is_settled(id)
+                // The status names no orphan.
+                && (history.find_lowest_orphan_seq(id.author, database)?).is_none_or(|seq| seq > id.position.seq)
+                && plan_attachments(range, (&[], shared_seq), history, database)?.is_none()
+            {
+                lacked.extend(find_lacked_record(id, peer_id, history, database)?);
+            }
+        }
+        Ok((!lacked.is_empty()).then_some(RepairAnswer {
+            nonce: answer.request.nonce,
+            last_sent: None,
+            lacked,
+            has_attachments: None,
+        }))
+    }
+
     /// Takes the request in the newest status of `peer_id`. [`Self::plan_answers`] starts on it.
     pub fn apply_request(
         &mut self,
@@ -238,7 +278,8 @@ impl Transfers {
     }
 
     /// Serves the requested ranges that this device has, or has gained in the streams of
-    /// `changed_authors`. All its mailboxes are drained. Unless `may_lack`, a request for any other waits.
+    /// `changed_authors`. With `may_lack` its mailboxes are drained. Otherwise a request that names any
+    /// other range gets its records, but no answer, and is planned again after a drain.
     pub fn plan_answers(
         &mut self,
         changed_authors: Option<&BTreeSet<DeviceId>>,
@@ -248,6 +289,11 @@ impl Transfers {
     ) -> StorageResult {
         for peer_id in Vec::from_iter(self.answers.keys().copied()) {
             let answer = &self.answers[&peer_id];
+            let has_started =
+                answer.progress.last_sent.is_some() || !answer.progress.ranges.is_empty();
+            if !may_lack && answer.lacked.is_none() && has_started {
+                continue;
+            }
             let is_unknown = |id: RecordId| {
                 answer.lacked.as_ref().is_none_or(|lacked| {
                     changed_authors.is_none_or(|authors| authors.contains(&id.author))
@@ -271,10 +317,7 @@ impl Transfers {
                     Some(record) => {
                         lacked.push(record);
                         if answer.lacked.is_none() {
-                            let shared_seqs =
-                                (self.attachments.get(&peer_id)).map(|known| &known.shared_seqs);
-                            let shared_seq =
-                                shared_seqs.and_then(|seqs| seqs.get(&range.author).copied());
+                            let shared_seq = self.get_shared_seq(peer_id, range.author);
                             let database = &mut context.database;
                             attached.extend(plan_attachments(
                                 range,
@@ -287,14 +330,19 @@ impl Transfers {
                     None => gained.push(range),
                 }
             }
-            if answer.lacked.is_some() && gained.is_empty() || !may_lack && !lacked.is_empty() {
+            let is_partial = !may_lack && !lacked.is_empty();
+            if (answer.lacked.is_some() || is_partial) && gained.is_empty() {
                 continue;
             }
             let answer = self.answers.get_mut(&peer_id).expect("the key was listed");
-            let lacked = answer.lacked.get_or_insert(lacked);
+            if answer.lacked.is_none() && !is_partial {
+                (answer.progress, answer.lacked) = (Progress::default(), Some(lacked));
+            }
             answer.progress.ranges.extend(attached);
             for range in gained {
-                lacked.retain(|lacked| lacked.id != range.get_last_id());
+                if let Some(lacked) = &mut answer.lacked {
+                    lacked.retain(|lacked| lacked.id != range.get_last_id());
+                }
                 answer.progress.ranges.extend(omit_outbox(
                     range,
                     peer_id,
@@ -304,7 +352,7 @@ impl Transfers {
                 )?);
             }
             self.uploads.remove(&peer_id);
-            if answer.progress.ranges.is_empty() {
+            if answer.progress.ranges.is_empty() && answer.lacked.is_some() {
                 context.timers.start(Timer::Status(peer_id), Duration::ZERO);
             }
         }
@@ -410,6 +458,12 @@ impl Transfers {
             self.uploads.insert(peer_id, upload);
         }
         Ok(())
+    }
+
+    /// Returns the record of `author` through which `peer_id` has this device's deletions.
+    fn get_shared_seq(&self, peer_id: DeviceId, author: DeviceId) -> Option<u64> {
+        let attachments = self.attachments.get(&peer_id)?;
+        attachments.shared_seqs.get(&author).copied()
     }
 
     /// Counts the leading messages of the answer for `peer_id` that no release may remove.

@@ -41,6 +41,8 @@ pub(crate) struct Holders<'a> {
     changes: &'a Changes,
     /// Computed when they are needed, which most commits do not.
     members: OnceCell<BTreeMap<DeviceId, Member<'a>>>,
+    /// A list may omit the records below those that its branch stores. Each loss report adds a run of them.
+    omits_unstored: bool,
 }
 
 struct Member<'a> {
@@ -72,6 +74,7 @@ impl<'a> Holders<'a> {
             peers,
             changes,
             members: OnceCell::new(),
+            omits_unstored: false,
         }
     }
 
@@ -245,6 +248,19 @@ impl<'a> Holders<'a> {
     /// A blob is safe if it is kept for each member that lacks it, and if `successor_id` has received
     /// it. Without a successor, a holder must still have it, unless all have pruned it.
     pub fn count_unsafe(
+        &self,
+        history: &History,
+        successor_id: Option<DeviceId>,
+        has_answered: impl Fn(DeviceId) -> bool,
+    ) -> u64 {
+        let holders = Self {
+            omits_unstored: true,
+            ..Self::new(self.own_id, self.roster, self.peers, self.changes)
+        };
+        holders.count_unsafe_stored(history, successor_id, has_answered)
+    }
+
+    fn count_unsafe_stored(
         &self,
         history: &History,
         successor_id: Option<DeviceId>,
@@ -492,10 +508,18 @@ impl<'a> Holders<'a> {
                 seqs.extend(build_seqs(start_seq..acknowledged_seq));
             }
         }
-        for branch in branches {
+        let has_copy = !branches.is_empty() && history.has_copy(id.author, self.roster);
+        let min_seq = match self.omits_unstored {
+            true => get_stored_range(history, id).start,
+            false => 0,
+        };
+        let is_relevant = |branch: &&ReportedBranch| {
+            min_seq < branch.head.seq && get_start(branch) < acknowledged_seq
+        };
+        for branch in branches.iter().filter(is_relevant) {
             let shared_seq = match branch.index {
                 None => 0,
-                Some(index) if history.has_copy(id.author, self.roster) => {
+                Some(index) if has_copy => {
                     history.get_stream_of(id).find_ancestor_seq(index, id.index)
                 }
                 // Without a fork, a sequence number names one record on both sides of a loss.

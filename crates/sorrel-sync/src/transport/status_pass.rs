@@ -98,6 +98,12 @@ impl StatusPass {
         self.pass_count = 0;
     }
 
+    /// Makes the next interval the longest, which a `prune` or a sync ends. Until then a pass would download the whole
+    /// mailbox for the little space that this one has left.
+    pub fn await_pruning(&mut self) {
+        self.pass_count = u32::MAX;
+    }
+
     pub fn finish(&mut self, now: Instant) {
         let factor = INTERVAL_FACTOR.saturating_pow(self.pass_count);
         let interval = STATUS_PASS_BACKOFF.first.saturating_mul(factor);

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::Components;
+use crate::base::database::Database;
 use crate::base::identity::DeviceId;
+use crate::base::record::RecordId;
 use crate::base::storage::StorageResult;
 use crate::history::{Branch, BranchId};
-use crate::message::RecordRange;
+use crate::message::{MAX_REPAIR_RANGES, RecordRange, RepairAnswer};
 use crate::roster::group::Group;
 use crate::transport::context::Context;
 
@@ -34,12 +36,15 @@ impl Components {
             if self.must_upload_in_pass(context) {
                 self.end_writes(&group, false, context)?;
             }
-            if (self.outbox.is_busy() || self.has_unchecked_deletions())
+            // Blobs that only this device has become prunable once their requester has them.
+            self.send_held_records(&group, context)?;
+            if (self.outbox.is_busy() || self.transfers.is_busy() || self.has_unchecked_deletions())
                 && context.status_pass.may_await_uploads(now)
             {
                 return Ok(());
             }
             self.pass_deleted_gaps(&group, context)?;
+            self.pass_lost_gaps(&group, context)?;
             self.unpolled_ids = self.list_acknowledging_peers(&group);
             let holder_id = self.request_leading_gaps(&group, context)?;
             self.unpolled_ids.extend(holder_id);
@@ -53,15 +58,32 @@ impl Components {
         } else if let Some(group) = self.group.clone() {
             self.pass_deleted_gaps(&group, context)?;
         }
+        let has_taken_portion = self.portions.has_portion() && !context.status_pass.drops_records();
+        if has_taken_portion && self.has_prunable_records() {
+            context.status_pass.await_pruning();
+        }
         self.reader.finish_status_pass(context);
-        let stored = (&self.history, &self.reassembly);
-        let may_arrive = |gap: &RecordRange| {
-            (self.peers.iterate_peer_ids()).any(|id| self.repair.may_hold(id, &[*gap]))
-        };
-        if (self.portions).finish_pass(stored, may_arrive, &mut context.database)? {
+        let (mut gaps, database) = (Vec::new(), &mut context.database);
+        for gap in (self.portions).list_leading_gaps((&self.history, &self.reassembly), database)? {
+            let ranges = self.list_missing_ranges(gap, database)?;
+            // Otherwise orphans would take the space that the loss report needs to apply them.
+            let needs_messages = !self.may_arrive(&ranges)
+                && (ranges.first()).is_none_or(|range| self.may_affect_gap(range.get_last_id()));
+            gaps.extend((!needs_messages).then_some(gap));
+        }
+        if self.portions.finish_pass(&self.history, &gaps, database)? {
             context.status_pass.handle_sync_request();
         }
         Ok(())
+    }
+
+    fn has_prunable_records(&self) -> bool {
+        let holders = self.build_holders();
+        let mut branches = self.history.iterate_branches();
+        branches.any(|(id, branch)| {
+            self.outbox.find_stream(id).is_none()
+                && branch.pruned_seq < holders.find_prunable_seq(&self.history, id)
+        })
     }
 
     /// Returns whether an own blob is not `sent`, and may need the reserve of this pass for its upload.
@@ -86,6 +108,74 @@ impl Components {
         self.defer_quarantined_gaps(group, context)
     }
 
+    /// Lets a portion follow the blobs that every member lacks.
+    fn pass_lost_gaps(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if !self.knows_skipped_messages(context) {
+            return Ok(());
+        }
+        let mut nonces = std::mem::take(&mut self.pass_answer_nonces);
+        for peer_id in group.iterate_peer_ids() {
+            if let Some(request) = self.repair.get_request(peer_id)
+                && self.portions.has_skipped_transfer(peer_id)
+            {
+                nonces.remove(&request.nonce);
+            }
+        }
+        self.repair.confirm_answers(&nonces, context);
+        // A report can uncover a further gap.
+        loop {
+            let mut last_ids =
+                (self.history).list_reportable_gaps(&self.roster, &mut context.database)?;
+            last_ids.retain(|&last| !self.may_affect_gap(last));
+            let mut has_reported = false;
+            self.run_repair(group, |repair, mut inputs| {
+                has_reported = repair.report_first_loss(last_ids, &mut inputs, context)?;
+                Ok(())
+            })?;
+            if !has_reported {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether all that was in the mailboxes is in the history, or among the skipped messages of this pass.
+    fn knows_skipped_messages(&self, context: &Context) -> bool {
+        self.reader.has_read_statuses()
+            && !context.status_pass.drops_records()
+            && !self.reassembly.has_spooled_fragments()
+            && self.reassembly.count_unassembled() == 0
+            && !self.has_unchecked_deletions()
+            && self.evidence_reads.is_empty()
+    }
+
+    /// Returns whether a skipped message may affect the gap that ends at `last`, even if every member lacks it.
+    fn may_affect_gap(&self, last: RecordId) -> bool {
+        // A member's answer names all that it has, unless a restore has replaced the storage behind its transfer.
+        let has_same_storage =
+            |id| self.peers.contains_peer(id) && !self.history.has_copy(id, &self.roster);
+        self.portions
+            .may_affect_gap(last, &self.roster, has_same_storage)
+    }
+
+    /// Tells `peer_id` of the requested records that this device has reported as lost. That peer acknowledges
+    /// nothing behind them until it has reported them too, so no portion could be pruned.
+    pub(super) fn build_interim_answer(
+        &self,
+        peer_id: DeviceId,
+        context: &mut Context,
+    ) -> StorageResult<Option<RepairAnswer>> {
+        if !self.knows_skipped_messages(context) || !self.quarantine.get_senders().is_empty() {
+            return Ok(None);
+        }
+        let is_settled = |id| !self.may_affect_gap(id);
+        (self.transfers).build_interim_answer(
+            peer_id,
+            &is_settled,
+            &self.history,
+            &mut context.database,
+        )
+    }
+
     /// Asks a holder for the records that precede the skipped ones, and returns it, or defers them.
     fn request_leading_gaps(
         &mut self,
@@ -95,7 +185,11 @@ impl Components {
         let mut holder_id = None;
         let stored = (&self.history, &self.reassembly);
         let seqs = (self.portions).list_lowest_seqs(stored.1, &mut context.database)?;
-        let ranges = (self.portions).list_leading_gaps(stored, &mut context.database)?;
+        let mut ranges = Vec::new();
+        for gap in (self.portions).list_leading_gaps(stored, &mut context.database)? {
+            ranges.extend(self.list_missing_ranges(gap, &mut context.database)?);
+        }
+        ranges.truncate(MAX_REPAIR_RANGES);
         self.run_repair(group, |repair, mut inputs| {
             if !repair.skip_leading_history(&seqs, &mut inputs, context)? {
                 holder_id = repair.request_ranges(ranges, inputs, context);
@@ -103,6 +197,34 @@ impl Components {
             Ok(())
         })?;
         Ok(holder_id)
+    }
+
+    /// Returns the leading `gap`, or its missing parts if it ends with orphans. A holder of those would not say
+    /// that it lacks the records below them.
+    fn list_missing_ranges(
+        &mut self,
+        gap: RecordRange,
+        database: &mut Database,
+    ) -> StorageResult<Vec<RecordRange>> {
+        let stream = self.history.get_stream(gap.author);
+        if !stream.map_or(Ok(false), |stream| stream.has_orphan(gap.last, database))? {
+            return Ok(vec![gap]);
+        }
+        let gaps = self.history.list_gaps(database)?.get(&gap.author);
+        let mut ranges = gaps.map_or(Vec::new(), |gaps| gaps.ranges.clone());
+        let leading_count = ranges.partition_point(|range| range.last.seq < gap.last.seq);
+        // In a stream with copies, a loss report needs the answers for the higher gaps too.
+        if !self.history.has_copy(gap.author, &self.roster)
+            || self.may_arrive(&ranges[..leading_count])
+        {
+            ranges.truncate(leading_count);
+        }
+        Ok(ranges)
+    }
+
+    /// Returns whether a member has yet to answer that it lacks one of `ranges`.
+    fn may_arrive(&self, ranges: &[RecordRange]) -> bool {
+        (self.peers.iterate_peer_ids()).any(|id| self.repair.may_hold(id, ranges))
     }
 
     /// Lists the peers whose answer could make a record prunable. An author knows what the other members have
@@ -113,7 +235,9 @@ impl Components {
         let holder_ids =
             BTreeSet::from_iter(unpruned.map(|(id, _)| self.roster.get_holder_id(id.author)));
         let is_useful = |&peer_id: &DeviceId| {
-            group.peers.len() > 1 && holder_ids.contains(&self.roster.get_holder_id(peer_id))
+            // A copy may lack the blobs of its original.
+            (group.peers.len() > 1 || self.roster.is_copy(peer_id))
+                && holder_ids.contains(&self.roster.get_holder_id(peer_id))
                 || self.iterate_queried_branches(peer_id).next().is_some()
         };
         group.iterate_peer_ids().filter(is_useful).collect()

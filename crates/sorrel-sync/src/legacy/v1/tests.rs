@@ -347,11 +347,11 @@ fn hand_over_after_losses(author_count: u8) -> bool {
     first.device.check_handover(None).unwrap()
 }
 
+/// Bug 20.273.
 #[test]
-#[should_panic(expected = "known issue: 20.273")]
 fn hands_over_to_member_with_more_branches_than_a_status_lists() {
     assert!(hand_over_after_losses(2));
-    assert!(hand_over_after_losses(42), "known issue: 20.273");
+    assert!(hand_over_after_losses(42));
 }
 
 #[test]
