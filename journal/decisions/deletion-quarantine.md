@@ -58,7 +58,7 @@ Such a member forwards whatever it has applied, so it is no witness, and a remov
 | Option | Why not |
 |---|---|
 | The first member of 0.5.0 that learns of the removal claims the snapshot. | A late snapshot has the markers that a thief has written since, and would admit deletions that the members' heads void today. After a leave of 0.4.0 it is empty, and would void `sent` ones. |
-| **Without a snapshot, read the markers, and void the deletions of a removed device that has none.** | Built. It admits nothing new. |
+| Without a snapshot, read the markers, and void the deletions of a removed device that has none. | Built in 9417a5aa, and undone. It [voids `sent` deletions](../bugs/bug-92.1-upgrade-discards-a-sent-deletion.md) that are in dormant mailboxes at the upgrade. |
 | Distrust a sender that runs 0.4.0. | It is trusted again after its upgrade, and so is each new device that it has supplied. |
 | **The snapshot has the target's last number, and voids later deletions from any sender.** | Built. A void deletion is never stored. Every member counts as lacking it, so its gap becomes `Lost`. |
 

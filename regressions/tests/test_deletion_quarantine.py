@@ -40,17 +40,12 @@ def test_sent_deletion_takes_effect_if_the_remover_lacks_it(root, has_trigger):
     )
 
 
-@pytest.mark.parametrize("outdated_names", ["none", "stolen", "stolen-remover"])
+@pytest.mark.parametrize("runs_0_4_0", [False, True])
 def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(
-    root, has_trigger, fourth_release, outdated_names
+    root, has_trigger, fourth_release, runs_0_4_0
 ):
-    """The laptop is dormant, so the restored phone removes its original without any heads.
-
-    The devices in `outdated_names` run 0.4.0.
-    """
-    stolen_program, remover_program = (
-        fourth_release if name in outdated_names else SORREL for name in ("stolen", "remover")
-    )
+    """The laptop is dormant, so the restored phone removes its original without any heads."""
+    stolen_program = fourth_release if runs_0_4_0 else SORREL
     cluster = Cluster(root, gateway_count=2, program=stolen_program).start_all()
     stolen_phone, laptop = create_group(cluster, "stolen-phone laptop")
     blob_ids = [send_blob(laptop, note) for note in NOTES]
@@ -60,7 +55,7 @@ def test_stolen_original_deletes_nothing_after_its_copy_has_removed_it(
     send_blob(stolen_phone, b"after the backup")
     sync_devices([stolen_phone])
     cluster.upgrade_program()
-    stolen_phone.program, restored_phone.program = stolen_program, remover_program
+    stolen_phone.program = stolen_program
     if not has_trigger:
         sync_devices([restored_phone, laptop, restored_phone])
     select_gateway(restored_phone, 0)
@@ -151,3 +146,19 @@ def test_sent_deletions_of_release_0_4_0_are_marked_beside_an_unsent_one(root, f
     backup.remove_device(phone_id, "--force")
 
     assert first_blob not in decode_blobs(laptop.receive_synced_inbox())
+
+
+def test_upgraded_member_applies_a_deletion_from_before_a_removal_by_a_backup(root, fourth_release):
+    """Bug 92.1. The laptop is dormant until the upgrade."""
+    cluster = Cluster(root, program=fourth_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone_id, secret_id = phone.get_id(), send_blob(phone, b"secret")
+    sync_devices([laptop, phone], 2)
+    backup = phone.copy_directory("backup")
+    phone.run_command("delete", secret_id)
+    require_condition(lambda: backup.run_recv(1) and backup.get_id() != phone_id, "no new ID")
+    backup.remove_device(phone_id, "--force")
+
+    cluster.upgrade_program()
+
+    assert decode_blobs(laptop.receive_synced_inbox()) == []

@@ -415,6 +415,59 @@ fn modified_program_erases_nothing_after_a_leave_without_a_snapshot() {
     delete_after_leave(false);
 }
 
+/// Known issue 49.1. The remover stops after its statuses, where a removal of release 0.4.0 returns. A second run
+/// supplies the cells that a cut-off node stores then. The oracle reports the deletion that the laptop applies.
+#[test]
+#[should_panic(expected = "unknown blob: device0 read seq=2 of device1")]
+fn erases_nothing_after_a_removal_without_a_snapshot() {
+    let [
+        (mut simulation, [laptop, stolen], blobs, backup),
+        (mut replay, ..),
+    ] = [(); 2].map(|()| {
+        let mut simulation = Simulation::from_seed(12);
+        let devices @ [laptop, stolen] = simulation.create_group();
+        let blobs = send_until_sent(&mut simulation, laptop, 3);
+        simulation.run_until_converged();
+        let backup = simulation.take_closed_backup(stolen);
+        simulation.set_presence(laptop, Presence::Asleep);
+        send_until_sent(&mut simulation, stolen, 1);
+        (simulation, devices, blobs, backup)
+    });
+    replay.delete_blobs(stolen, &blobs);
+    replay.run_for(SECOND);
+    simulation.destroy(stolen);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    (simulation.request_removal(copy, simulation.get_device_id(stolen), true)).unwrap();
+    simulation.run_until(|simulation| {
+        simulation.list_roster(copy).len() == 2
+            && simulation.count_stored_cells(laptop).control_cells > 0
+    });
+    simulation.set_presence(copy, Presence::Asleep);
+
+    let epoch = simulation.get_epoch(laptop).unwrap();
+    simulation.store_cells_in_epoch(laptop, epoch, &replay.copy_cells(laptop));
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+}
+
+#[test]
+fn backup_deletes_the_same_blobs_as_its_removed_original() {
+    let (mut simulation, [phone, original, _], blobs) = create_family(13);
+    let backup = simulation.take_closed_backup(original);
+    simulation.set_presence(original, Presence::Offline);
+    simulation.force_removal(phone, original);
+    simulation.delete_blobs(original, &blobs);
+    let copy = simulation.restore_backup(&backup);
+    simulation.set_presence(copy, Presence::Offline);
+
+    simulation.delete_blobs(copy, &blobs);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(count_deletions(&mut simulation, phone), 0);
+}
+
 #[test]
 fn deletion_during_a_recovery_delays_no_later_blob() {
     let (mut simulation, [phone, tablet, laptop], blobs) = create_family(3);

@@ -78,9 +78,6 @@ pub(crate) enum SnapshotWrite {
 #[derive(Default)]
 pub(crate) struct EvidenceRead {
     snapshot: Option<(Slot, Requests)>,
-    /// Its marker mailbox, until the snapshot has turned out to exist or the read has begun.
-    marker_address: Option<Address>,
-    marker_read: Option<Requests>,
     /// If it has added this device: the change, and the read of the reservation.
     reservation: Option<(ChangeId, Requests)>,
     /// `None` if no removal has returned, or only that of release 0.4.0, or if the snapshot may be incomplete.
@@ -93,8 +90,6 @@ pub(crate) struct EvidenceRead {
     pub digests: Option<Vec<DeletionDigest>>,
     /// It has ended its membership itself, so no member owes a snapshot.
     pub has_left: bool,
-    /// It is removed, and has neither a snapshot nor a marker. So it may run release 0.4.0, which checks no token.
-    pub is_unmarked: bool,
 }
 
 /// Reads the current markers of several devices, once.
@@ -265,7 +260,6 @@ impl EvidenceRead {
         let has_left = matches!(slot, Some((_, true)));
         Ok(Self {
             has_left,
-            marker_address: derive_address(device_id, roster).filter(|_| !has_left),
             snapshot: slot.map(|(slot, _)| {
                 let requests = read_slot(&slot);
                 (slot, requests)
@@ -297,8 +291,6 @@ impl EvidenceRead {
             self.last_seq = snapshot.as_ref().and_then(|snapshot| snapshot.last_seq);
             // Its author may have omitted some. A device that can write so many before its removal can also delete.
             let is_complete = |markers: &Vec<_>| markers.len() < MAX_MARKER_COUNT;
-            let address = self.marker_address.take().filter(|_| snapshot.is_none());
-            self.marker_read = address.as_ref().map(start_read);
             let markers = snapshot
                 .map(|snapshot| snapshot.markers)
                 .filter(is_complete);
@@ -313,11 +305,7 @@ impl EvidenceRead {
             self.digests = note.and_then(ReservationNote::into_digests);
             self.reservation = None;
         }
-        if let Some(responses) = (self.marker_read.as_mut()).and_then(|read| read.poll(context)) {
-            self.is_unmarked = get_markers(responses).is_empty();
-            self.marker_read = None;
-        }
-        self.snapshot.is_none() && self.reservation.is_none() && self.marker_read.is_none()
+        self.snapshot.is_none() && self.reservation.is_none()
     }
 }
 

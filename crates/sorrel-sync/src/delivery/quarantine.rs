@@ -18,9 +18,6 @@ use crate::history::{ArrivedRecord, DeletionList, ListedHashes, StoredRecord};
 use crate::mailbox::reader::{Reader, Ticket};
 use crate::message::Attachment;
 
-/// The first epoch under which the announcement of a member without the heads is stored. It decides no deletion.
-pub(crate) const HEADLESS_EPOCH: u64 = u64::MAX;
-
 #[derive(Default)]
 pub(crate) struct Quarantine {
     stored: Cached<StoredQuarantine, Tagged>,
@@ -43,7 +40,7 @@ pub(crate) struct StoredQuarantine {
     #[n(1)]
     senders: BTreeMap<DeviceId, SenderState>,
     /// By the epoch in which a member has joined: the last epoch for which such a member has named all its records.
-    /// This device counts as a member of epoch 0, and one without the heads as a member of [`HEADLESS_EPOCH`].
+    /// This device counts as a member of epoch 0.
     #[n(3)]
     announced_epochs: BTreeMap<u64, u64>,
     /// A stream has continued after an entry since the quarantine was last empty.

@@ -12,7 +12,6 @@
 //! the removal, the deletion is *undecided*, and also takes effect if it is, or precedes, one in the
 //! [marker snapshot](crate::delivery::deletion_markers). Without a snapshot, it does so if its sender has left, if no
 //! member has announced the removal, or if it precedes a head that one has merely heard of. All others are discarded.
-//! A removed sender without any marker counts as having an empty snapshot, once a member has sent a full status since.
 //!
 //! **Invariant.** The history has a deletion of another device only after this check. So whoever forwards or
 //! acknowledges one is a *witness* of it. Release 0.4.0 has no such check, so a snapshot can
@@ -25,8 +24,8 @@ use super::Components;
 use crate::base::identity::DeviceId;
 use crate::base::record::{Position, RecordId, RecordKind};
 use crate::base::storage::StorageResult;
-use crate::delivery::deletion_markers::{DeletionMarkers, EvidenceRead, derive_deletion_marker};
-use crate::delivery::quarantine::{HEADLESS_EPOCH, Quarantine, QuarantinedDeletion, SenderState};
+use crate::delivery::deletion_markers::{EvidenceRead, derive_deletion_marker};
+use crate::delivery::quarantine::{Quarantine, QuarantinedDeletion, SenderState};
 use crate::history::{ArrivedRecord, Claim, DeletionList};
 use crate::message::DeletionDigest;
 use crate::roster::group::Group;
@@ -392,20 +391,14 @@ impl Components {
         let Some(evidence) = Self::read_evidence(reads, &device_ids, inputs, context)? else {
             return Ok(false);
         };
-        // A remover of release 0.4.0 claims no snapshot, and its call returns once its statuses are stored.
-        let empty_snapshot = DeletionMarkers::new();
-        let snapshots = BTreeMap::from_iter(evidence.iter().filter_map(|(&id, read)| {
-            let is_empty = read.is_unmarked && self.is_removal_announced(id, HEADLESS_EPOCH);
-            Some((
-                id,
-                (read.markers.as_ref()).or(is_empty.then_some(&empty_snapshot))?,
-            ))
-        }));
+        let reads = evidence.iter();
+        let snapshots =
+            BTreeMap::from_iter(reads.filter_map(|(&id, read)| Some((id, read.markers.as_ref()?))));
         for (&sender, state) in &senders {
             // A removal is committed once every member's next mailbox has the remover's full status.
             let precedes_commit = is_final
                 && !state.follows_relay_loss
-                && !self.is_removal_announced(sender, HEADLESS_EPOCH - 1);
+                && !self.is_removal_announced(sender, u64::MAX);
             // Such a pass lacks the records between a deletion and a head.
             let lacks_path = context.status_pass.drops_records() && !state.follows_relay_loss;
             let has_left = evidence.get(&sender).is_some_and(|read| read.has_left);
