@@ -167,7 +167,7 @@ async fn keeps_files_of_running_device_private_and_encrypted() {
             .iter()
             .map(get_mode)
             .collect::<Vec<_>>(),
-        [0o600; 6]
+        [0o600; 7]
     );
     let content = read_files(&directory);
     let options = StorageOptions {
