@@ -10,7 +10,7 @@
 
 **Cost.** One token write and one round trip per recipient and batch of deletions, and one more stored copy of each list for that time. During a recovery no deletion is signed or applied, so it waits for a dormant member like `sent`.
 [49.1](bug-49.1-headless-remover.md) has a further case. 
-**A member of 0.4.0** applies such a deletion and forwards it, and the others took it for a witness. Now the remover stores its target's last number in the snapshot and on its disk, and [a higher one is void](../decisions/deletion-quarantine.md#members-of-040). That costs one slot read for the deletions of a former member.
+**A member of 0.4.0** applies such a deletion and forwards it, and the others took it for a witness. Now the remover stores its target's last number in the snapshot and on its disk, and [a higher one is void](../decisions/deletion-quarantine.md#members-of-040). That costs one slot read for the deletions of a former member. An unsent deletion of 0.4.0 that has reached a member, but not the remover, is void too.
 
 **Open.** Nothing can protect the member of 0.4.0 itself. A device that joins after the removal has no key of the snapshot. A remover of 0.4.0, without the heads, or after relay data loss does not know the number, and a dormant member cannot read it once the relay has lost the slot. In those cases the forwarded deletion looks like one that only the forwarder has got in time.
 

@@ -450,11 +450,16 @@ fn defers_a_deletion_that_begins_the_stream_of_a_former_member() {
     let blobs = send_until_sent(&mut simulation, phone, 1);
     simulation.run_until_converged();
     simulation.delete_blobs(deleter, &blobs);
-    send_until_sent(&mut simulation, deleter, 1);
+    let mut blobs = send_until_sent(&mut simulation, deleter, 1);
+    simulation.run_until_converged();
+    simulation.run_sessions(30 * DAY, 8);
+    assert_eq!(simulation.prune(phone), 1);
+    blobs.extend(send_until_sent(&mut simulation, deleter, 1));
+    simulation.run_until_converged();
+    simulation.delete_blobs(phone, &blobs);
     simulation.run_until_converged();
     simulation.force_removal(phone, deleter);
-    simulation.run_sessions(DAY, 2);
-    simulation.prune(phone);
+    simulation.run_until_converged();
     simulation.set_presence(laptop, Presence::Asleep);
     let mut adder = phone;
     for _ in 0..3 {

@@ -311,6 +311,11 @@ fn attached_deletion_of_a_removed_author_reaches_every_member() {
         (sender.device.send_with_options("third".into(), &options)).unwrap();
         relay.run_devices(&mut [&mut sender, &mut holder, &mut other]);
         let deletion = sign_attached_deletion(&mut sender, ids[1]);
+        // An author leaves its marker before any upload. A snapshot without it would void the deletion.
+        let marker_count = relay.count_markers();
+        while relay.count_markers() == marker_count {
+            assert!(relay.run_commit(&mut sender));
+        }
 
         let mut deletions = vec![deletion];
         for is_removal in [is_removed_first, !is_removed_first] {
