@@ -16,6 +16,6 @@ A pass uploads the requested records that it has. If the request also names othe
 
 **Cost.** Such records can be uploaded twice. A pass waits up to 30 s for them.
 
-**Still open.** Blobs that were queued at the loss become `sent` only after the recovery, and so after a drain. If nothing else is prunable, the device stays full. A pass would have to repeat the log and to request full statuses, which was not built.
+**Still open.** Blobs that were queued at the loss become `sent` only after the recovery, and so after a drain. If nothing else is prunable, the device stays full, and the recovery of its peers waits for it. A pass would have to repeat the log and to request full statuses, which was not built.
 
 **Tests.** `full_sender_prunes_after_relay_data_loss` and `full_sender_prunes_after_its_peer_was_replaced`. `full_sender_prunes_blobs_that_were_not_sent_before_relay_data_loss` is an expected failure.

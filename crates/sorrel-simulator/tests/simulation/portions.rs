@@ -194,6 +194,22 @@ fn receives_a_backlog_that_follows_evicted_blobs() {
     assert_eq!(simulation.list_read_blobs(laptop), blobs);
 }
 
+/// Bug 83.1. The answer arrives after the drain, and from its end.
+#[test]
+fn receives_evicted_blobs_that_exceed_the_free_space() {
+    for (seed, blob_bytes) in (0..).zip([3000, 20_000, 100_000, 300_000]) {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, _holder, laptop] = simulation.create_group();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let blobs = send_backlog(&mut simulation, author, blob_bytes);
+        evict_copies(&mut simulation, laptop);
+
+        run_pruning_app(&mut simulation, laptop);
+
+        assert_eq!(simulation.list_read_blobs(laptop), blobs, "{blob_bytes}");
+    }
+}
+
 /// The repair answers are in a later mailbox than the backlog, and exceed the free space too.
 #[test]
 fn receives_evicted_blobs_and_a_backlog_after_both_holders_were_replaced() {
@@ -229,6 +245,27 @@ fn prunes_its_portions_on_the_word_of_a_third_member_while_the_author_sleeps() {
     run_pruning_app(&mut simulation, laptop);
 
     assert_eq!(simulation.list_read_blobs(laptop), blobs);
+}
+
+/// Bug 83.2. Every answer names a head that the laptop lacks, in a stream with two branches.
+#[test]
+fn prunes_its_portions_of_a_forked_stream() {
+    let mut simulation = Simulation::from_seed(13);
+    let [author, laptop] = simulation.create_group();
+    let backup = simulation.take_closed_backup(author);
+    simulation.set_presence(author, Presence::Asleep);
+    let copy = simulation.restore_backup(&backup);
+    simulation.set_presence(copy, Presence::Asleep);
+    simulation.send_blobs(copy, 1, 100);
+    simulation.set_presence(author, Presence::Online);
+    send_until_sent(&mut simulation, author, 2);
+    wake_and_converge(&mut simulation);
+    simulation.set_presence(laptop, Presence::Asleep);
+    let blobs = send_backlog(&mut simulation, author, 20_000);
+
+    run_pruning_app(&mut simulation, laptop);
+
+    assert!(simulation.list_read_blobs(laptop).ends_with(&blobs));
 }
 
 /// A token in the later mailbox must not replace the checkpoint of the undrained one.

@@ -62,7 +62,7 @@ pub(crate) type BacklogOrder = Vec<(u64, u16, u16, u16)>;
 #[derive(Default)]
 pub(crate) struct Portions {
     order: Cached<BacklogOrder>,
-    /// The storage that cells outside of a portion have taken in a low space, since the last drain or pass.
+    /// The storage that cells outside of a portion have taken in a low space, since the last pass, or drain without orphans.
     unordered_bytes: Cached<u64>,
     /// The cells that an unfinished pass has estimated to remain, if they fit. Connections may be too short for any
     /// pass, so the next ones store that many in any order.
@@ -122,9 +122,12 @@ impl Portions {
         self.pass = None;
     }
 
-    pub fn handle_drain(&mut self) {
-        if !self.order.is_empty() || *self.unordered_bytes > 0 || *self.fitting_count > 0 {
-            (*self.order, *self.unordered_bytes, *self.fitting_count) = (Vec::new(), 0, 0);
+    pub fn handle_drain(&mut self, history: &History) {
+        if !self.order.is_empty() || *self.fitting_count > 0 {
+            (*self.order, *self.fitting_count) = (Vec::new(), 0);
+        }
+        if *self.unordered_bytes > 0 && history.count_orphans() == 0 {
+            *self.unordered_bytes = 0;
         }
     }
 
