@@ -31,6 +31,6 @@ node has answered a later one in time.
 | **Open writes too, every 10 ms** | 12 | 38 to 44 ms |
 
 **Cost.** A pause of about 70 ms looks the same, and moves that node's writes to others for a second. So the rule applies only while no node is avoided, which excludes a slow node beside a dead one. It repeats no write.
-The writes that the node got before it was noticed still wait in its queue, for up to about 0.3 s. It was not measured on a large cluster.
+The writes that the node got before it was noticed still wait in its queue, for up to about 0.3 s. It was measured only in the simulator. A node that runs in short bursts is [still worse](bug-90.1-throttled-node-is-worse-than-a-dead-one.md) than a dead one.
 
 **Test.** `node_at_a_quarter_of_the_speed_costs_at_most_twice_the_p99_of_a_dead_one` and `first_seconds_of_a_slow_node_cost_at_most_twice_the_p99_of_a_dead_one` in the relay simulator.
