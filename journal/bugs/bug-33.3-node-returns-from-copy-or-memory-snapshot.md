@@ -31,7 +31,7 @@ draws a new incarnation if it is behind. A stamp is evidence and no suspicion, s
 
 A stamp exposes nothing in these cases:
 
-- Every gateway with a stamp has restarted, is cut off, or was restored with the node.
+- Every gateway with a stamp has restarted, is cut off, or was restored with the node. A restarted gateway can also serve a device before a running one has reconnected.
 - The lost writes all followed the last pong, which an idle gateway asks for every 10 s.
 - The restored process has written past the stamp's position before it gets it. That takes a restore which loses only a few writes.
 - The other replica was cut off and kept its gateway link, so it got no new stamp. The gateway then tells the restored node itself, once their link is replaced, within about 15 s.

@@ -42,15 +42,25 @@ It begins every new link with all of them. The receiver passes each to its node,
 | A message of its own, not the heartbeat's observed position | That keeps only the highest position, which the restored node's new process soon passes. |
 | The stamp names the map's history | After an erasure, the same incarnations name other disks. |
 
-**Cost.** 74 bytes and one encryption per pong, and 72 bytes per node and worker in a gateway. Prompt answers replace pings, so a send adds none. Such a restore now starts a recovery on the devices, even if it has lost no cell.
+**Cost.** 90 bytes and one encryption per pong, and 88 bytes per node and worker in a gateway. Prompt answers replace pings, so a send adds none. Such a restore now starts a recovery on the devices, even if it has lost no cell.
 
 ## What remains
 
-Stamps miss a restore if all gateways restart too, if it loses only what followed the last pong (10 s at most), or if every node has drawn a new incarnation since the snapshot, as at a second restore of the same one. The first case has two executions with the same observations.
+A model that tested the stamps on real processes found no false alarm, but [91.2](bug-91.2-replaced-disks-defeat-stamps.md) and the last three of these misses. Only the first has a test.
+
+| Stamps miss a restore | Could more be done? |
+|---|---|
+| If all gateways restart too | Not if their machines are restored or replaced, as shown below. If they keep their disks, a file of stamps would decide it. Gateways have no volume, so that was not built. |
+| That loses only what followed the last pong, 10 s at most | More pings would shorten that. |
+| In a pod without a running gateway (91.1) | Nodes could pass their stamps to other pods. Not built. |
+| While a restarted gateway serves before a running one has reconnected, for 1 to 2 s (91.3) | A gateway cannot know that another has stamps, or will return. |
+| That follows a run on empty disks, which has replaced the stamps with those of another history | A stamp of a later history could count. But founders that have just returned from such a history to the earlier one would take their own stamps for evidence, and record a false loss. |
+
+No mechanism ends the bug, because these two executions have the same observations.
 All nodes and gateways stop cleanly at time t, and the recipient is offline.
 
 1. They start again. That is a full stop for an upgrade or a power cut, after which the recipient must become `synced`.
-2. Snapshots are taken at t. All start, a sender gets `sent` and goes to sleep, and all stop. The volumes return to t, and everything starts as in 1.
+2. Snapshots of the nodes and the gateways are taken at t. All start, a sender gets `sent` and goes to sleep, and all stop. The volumes return to t, and everything starts as in 1.
 
 Every file of the relay is the same in both, with its identity. So is any further fact that the relay could store, since the snapshot would include it. The recipient has not connected since t, and clocks show only a longer stop. Only the sender knows more,
 and a sleeping sender looks like one that has sent nothing.

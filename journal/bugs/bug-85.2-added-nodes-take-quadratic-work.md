@@ -19,7 +19,10 @@ With 2,048 shards, batching alone lowered the CPU time from 77 to 32 s, at the s
 
 The nodes held eight small blobs. The machine had a load average of 80 to 150 on 32 cores, and the programs were built without link-time optimization. A rejoin is close to the limit of twelve: its profile is flat, but it lasts longer with more shards, and each heartbeat covers them all.
 
-The tester's wait did not repeat. In six runs with 1,024 shards and a power loss 0 to 6 s after `add-node`, the founders voted in all their shards after 4 s. `/health` of an added node fails while any of its shards is joining, which took up to 18 s.
+So the limit holds only while the duration grows no faster than the shards. In three further runs the load average rose to 200. The two slowest rejoins with 4,096 shards then lasted 102 and 189 s, and took 14 and 22 s of CPU against 0.3 s with 512.
+Their starts after a power loss lasted 32 and 79 s, and took 10 and 17 s against 0.9. Growth took 51 to 98 s against 13 to 20.
+
+The tester's wait did not repeat with 1,024 shards, although such a load may explain it. In six runs with a power loss 0 to 6 s after `add-node`, the founders voted in all their shards after 4 s. `/health` of an added node fails while any of its shards is joining, which took up to 18 s.
 
 **Cost.** In a map of more than 256 shards, a finished transfer more often waits up to 1 s for its proposal.
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+from functools import partial
 
 import pytest
 from harness.cluster import Cluster
@@ -21,11 +22,18 @@ from harness.processes import require_condition, wait_until
 NOTES = create_notes(5)
 
 
-def wait_for_stamps(cluster):
+def replace_disks(cluster, names):
+    for name in names:
+        cluster.erase_nodes(name)
+        require_condition(partial(cluster.get_metric, name, "rejoins_total"), "no rejoin")
+        cluster.wait_until_healthy()
+
+
+def wait_for_stamps(cluster, name="gateway-0"):
     """Waits until the only worker of an idle gateway has pinged each node again."""
 
     def count_pongs():
-        return cluster.get_metric("gateway-0", "ping_duration_seconds_count")
+        return cluster.get_metric(name, "ping_duration_seconds_count")
 
     expected_count = count_pongs() + 2 * len(cluster.nodes)
     require_condition(lambda: count_pongs() >= expected_count, "the gateway gets no pongs")
@@ -33,10 +41,11 @@ def wait_for_stamps(cluster):
 
 @contextlib.contextmanager
 def revert_nodes(root, cluster, is_gateway_restarted=True):
-    """Undoes all that the nodes store in the block. A restarted gateway has no stamps."""
+    """Undoes all that the nodes store in the block, and that a restarted gateway does."""
+    names = cluster.nodes + cluster.gateways * is_gateway_restarted
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     # Hard links keep the inodes of the files that a node deletes or replaces.
-    for name in cluster.nodes:
+    for name in names:
         shutil.copytree(cluster.directory / name, root / "inodes" / name, copy_function=os.link)
         shutil.copytree(cluster.directory / name, root / "contents" / name)
     cluster.start_processes(*cluster.nodes)
@@ -49,7 +58,7 @@ def revert_nodes(root, cluster, is_gateway_restarted=True):
     cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
     for path in os.scandir("/dev/shm"):
         os.unlink(path)
-    for name in cluster.nodes:
+    for name in names:
         directory = cluster.directory / name
         for path in [path for path in directory.rglob("*") if path.is_file()]:
             path.unlink()
@@ -57,11 +66,11 @@ def revert_nodes(root, cluster, is_gateway_restarted=True):
             root / "inodes" / name, directory, copy_function=os.link, dirs_exist_ok=True
         )
         shutil.copytree(root / "contents" / name, directory, dirs_exist_ok=True)
-    cluster.start_processes(*cluster.nodes, *cluster.gateways * is_gateway_restarted)
+    cluster.start_processes(*names)
     cluster.wait_until_healthy()
 
 
-def lose_sent_blobs(root, has_trigger, is_gateway_restarted=True):
+def lose_sent_blobs(root, has_trigger, is_gateway_restarted=True, erased_count=0):
     """Returns a sender of `NOTES` and its recipient. The control takes the snapshot after the send."""
     cluster = Cluster(root, options=["--shards", 4])
     cluster.set_option(cluster.gateways, "worker_threads", 1)
@@ -69,6 +78,7 @@ def lose_sent_blobs(root, has_trigger, is_gateway_restarted=True):
     if not has_trigger:
         phone.send_blobs(NOTES)
     with revert_nodes(root, cluster, is_gateway_restarted):
+        replace_disks(cluster, cluster.nodes[:erased_count])
         if has_trigger:
             phone.send_blobs(NOTES)
     return phone, laptop
@@ -84,9 +94,12 @@ def test_sender_repeats_its_uploads_when_it_connects(root, has_trigger):
         assert wait_until(lambda: decode_blobs(laptop.receive_inbox(5)[1]) == NOTES, 180)
 
 
-def test_recipient_that_connects_before_the_sender_is_not_falsely_synced(root, has_trigger):
-    """Bug 33.4. The gateway keeps running."""
-    _, laptop = lose_sent_blobs(root, has_trigger, is_gateway_restarted=False)
+@pytest.mark.parametrize("erased_count", [0, 2])
+def test_recipient_that_connects_before_the_sender_is_not_falsely_synced(
+    root, has_trigger, erased_count
+):
+    """Bugs 33.4 and 91.2. The gateway keeps running, and disks are replaced after the snapshot."""
+    _, laptop = lose_sent_blobs(root, has_trigger, False, erased_count)
 
     assert_complete_or_told(laptop, NOTES)
 
@@ -118,3 +131,27 @@ def test_sender_repeats_the_marker_of_its_deletion(root, has_trigger):
     sync_devices([laptop, backup], 3)
     is_synced, inbox = laptop.receive_inbox(10)
     assert not (is_synced and b"secret" in decode_blobs(inbox)), inbox
+
+
+def test_gateway_that_returns_after_a_recovery_causes_no_second_one(root):
+    """Bug 91.4. Its stamps have later map versions than the restored cluster reaches."""
+    cluster = Cluster(root, options=["--shards", 16], gateway_count=2)
+    cluster.set_option(cluster.gateways, "worker_threads", 1)
+    cluster.start_all()
+
+    def list_rejoin_counts():
+        return [cluster.get_metric(name, "rejoins_total") for name in cluster.nodes]
+
+    with revert_nodes(root, cluster, is_gateway_restarted=False):
+        replace_disks(cluster, cluster.nodes * 2)
+        wait_for_stamps(cluster, "gateway-1")
+        late_gateway = cluster.processes.pop("gateway-1")
+        late_gateway.send_signal(signal.SIGSTOP)
+    require_condition(lambda: all(list_rejoin_counts()), "the restore is not exposed")
+    cluster.wait_until_healthy()
+    expected_counts = list_rejoin_counts()
+
+    late_gateway.send_signal(signal.SIGCONT)
+    wait_for_stamps(cluster, "gateway-1")
+
+    assert list_rejoin_counts() == expected_counts

@@ -219,6 +219,10 @@ pub struct PositionStamp {
     pub node_id: NodeId,
     /// That of the node's map. In another, the same incarnation names another disk.
     pub map_history: Option<History>,
+    /// That map's version.
+    pub map_version: MapVersion,
+    /// That map's highest loss number, or 0.
+    pub loss_number: u32,
     /// As in the node's heartbeats.
     pub disk_history: DiskHistory,
 }

@@ -6,7 +6,7 @@ use sorrel_wire::frame::SealedStamp;
 
 use crate::message::PositionStamp;
 
-const SEALED_STAMP_BYTES: usize = 72;
+const SEALED_STAMP_BYTES: usize = 88;
 
 /// A gateway that could read a stamp would see which nodes have stored a write. One that could forge
 /// stamps would make all nodes record a loss.
@@ -43,7 +43,7 @@ mod tests {
     use sorrel_wire::frame::NodeId;
 
     use super::*;
-    use crate::map::{History, Incarnation};
+    use crate::map::{History, Incarnation, MapVersion};
     use crate::message::DiskHistory;
 
     #[test]
@@ -51,6 +51,8 @@ mod tests {
         let stamp = PositionStamp {
             node_id: NodeId(u32::MAX),
             map_history: Some(History::Declared(u32::MAX)),
+            map_version: MapVersion(u64::MAX),
+            loss_number: u32::MAX,
             disk_history: DiskHistory {
                 incarnation: Incarnation(u64::MAX),
                 boot_id: u64::MAX,

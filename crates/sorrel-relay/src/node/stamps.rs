@@ -38,6 +38,8 @@ pub fn send_stamp(context: &mut Context, gateway_id: GatewayId) {
     let stamp = PositionStamp {
         node_id: context.get_node_id(),
         map_history: context.map.find_history(),
+        map_version: context.map.get_version(),
+        loss_number: context.get_loss_number(),
         disk_history: context.identity.get_history(context.durable_position),
     };
     if stamp.disk_history.position.0 > 0 {
@@ -48,8 +50,13 @@ pub fn send_stamp(context: &mut Context, gateway_id: GatewayId) {
 /// Returns whether `stamp` proves that this node's disk has lost durable writes. If all disks are empty,
 /// the new cluster registers no incarnations, and its formation records the loss.
 pub fn is_contradicted_by(context: &Context, stamp: &PositionStamp) -> bool {
+    // A disk that is not new has the map that registered it, which is later than any of an earlier disk.
+    // A restore of all nodes uses versions again, but its loss number then exceeds the stamp's.
+    let is_of_later_disk = stamp.disk_history.incarnation != context.identity.get_incarnation()
+        && stamp.map_version > context.map.get_version()
+        && stamp.loss_number >= context.get_loss_number();
     stamp.node_id == context.get_node_id()
         && stamp.map_history == context.map.find_history()
         && !context.generations.is_disk_new()
-        && context.is_contradicted_by(stamp.disk_history)
+        && (is_of_later_disk || context.is_contradicted_by(stamp.disk_history))
 }

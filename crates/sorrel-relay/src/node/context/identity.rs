@@ -252,7 +252,7 @@ impl Context {
         Ok(())
     }
 
-    fn get_loss_number(&self) -> u32 {
+    pub fn get_loss_number(&self) -> u32 {
         (self.loss_generation).map_or(0, |generation| generation.loss_number)
     }
 
