@@ -587,3 +587,34 @@ fn rejects_the_addition_of_a_member_with_the_other_right() {
         assert_eq!(results, [Ok(()), Err(Rejection::RightMismatch), Ok(())]);
     }
 }
+
+/// Bug 82.1. The phone still has the deletion in its quarantine, so its status does not name it.
+#[test]
+fn dormant_member_applies_a_deletion_that_was_sent_before_a_recovering_member_sealed_the_epoch() {
+    let (mut simulation, [phone, deleter, laptop], blobs) = create_family(11);
+    simulation.set_presences(&[deleter, laptop], Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.run_for(MINUTE);
+    let (epoch, deleter_id) = (
+        simulation.get_epoch(phone),
+        simulation.get_device_id(deleter),
+    );
+    simulation.request_removal(phone, deleter_id, true).unwrap();
+    simulation.run_until(|simulation| simulation.get_epoch(phone) > epoch);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presences(&[deleter, laptop], Presence::Online);
+    wait_until_synced(&mut simulation, deleter);
+    wait_until_synced(&mut simulation, laptop);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.delete_blobs(deleter, &blobs);
+    simulation.run_for(MINUTE);
+    simulation.destroy(deleter);
+    simulation.run_short_sync(phone, MINUTE);
+
+    simulation.set_presence(laptop, Presence::Online);
+    wait_until_synced(&mut simulation, laptop);
+
+    assert_eq!(count_deletions(&mut simulation, laptop), 1);
+    wake_and_converge(&mut simulation);
+    assert_eq!(count_deletions(&mut simulation, phone), 1);
+}

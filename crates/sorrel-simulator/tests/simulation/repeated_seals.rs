@@ -89,3 +89,30 @@ fn blob_that_was_uploaded_in_an_ended_epoch_is_uploaded_again_before_it_is_sent(
     simulation.run_short_sync(laptop, MINUTE);
     assert_eq!(simulation.list_inbox(laptop), [blob]);
 }
+
+/// The tablet adds a device in the slot of the phone's lost addition, so no member knows the tablet's epoch.
+#[test]
+fn device_that_awaits_the_entry_of_a_seal_reports_the_fork_of_its_members() {
+    let mut simulation = Simulation::from_seed(7);
+    let [phone, tablet] = simulation.create_group();
+    simulation.set_presences(&[phone, tablet], Presence::Asleep);
+    for adder in [phone, tablet] {
+        let (added, link_code) = simulation.link_device();
+        simulation.set_presence(added, Presence::Asleep);
+        simulation
+            .request_addition(adder, &link_code, true)
+            .unwrap();
+        simulation.run_short_sync(adder, MINUTE);
+        if adder == phone {
+            simulation.wipe_relay();
+        }
+    }
+    simulation.inject_seal(tablet);
+    simulation.set_presence(phone, Presence::Online);
+    simulation.run_until(|simulation| simulation.get_sync_state(phone) == SyncState::Forked);
+
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.get_sync_state(tablet), SyncState::Forked);
+}

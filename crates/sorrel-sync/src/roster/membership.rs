@@ -21,8 +21,8 @@ use crate::base::timing::{
     WELCOME_BACKOFF,
 };
 use crate::roster::{
-    Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
-    open_welcome, store_inherited,
+    Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_fork_signal,
+    derive_welcome_signal_key, open_welcome, store_inherited,
 };
 use crate::transport::context::Context;
 use crate::transport::request::Requests;
@@ -187,8 +187,12 @@ impl Membership {
             };
             self.operation = None;
             let value = responses.pop().and_then(get_slot_value);
-            if matches!(step, Step::CheckLog) {
-                self.apply_log_check(&responses);
+            match step {
+                Step::CheckLog => self.apply_log_check(&responses),
+                Step::ReadEntry { .. } if responses == [WriteResponse::Sealed] => {
+                    roster.mark_forked()
+                }
+                _ => {}
             }
             entries.extend(self.finish_step(step, value, roster, identities, context)?);
         }
@@ -324,7 +328,12 @@ impl Membership {
         if self.read_backoff.is_ready(&context.timers) {
             context.record_failure(&mut self.read_backoff, UNEXPLAINED_SEAL_BACKOFF);
             let address = roster.get_next_slot(&mut context.database)?.get_address();
-            let requests = Requests::new(&address, WriteOperation::ReadSlot);
+            // Forked members may never repeat the entry, and cannot write to a sealed mailbox.
+            let probe = WriteOperation::Probe {
+                cell_ids: Vec::new(),
+            };
+            let mut requests = Requests::new(&derive_fork_signal(roster.get_group_id()), probe);
+            requests.push(&address, WriteOperation::ReadSlot);
             self.start_step(Step::ReadEntry { follows_seal: true }, requests);
         }
         Ok(())
