@@ -1,6 +1,6 @@
 # 33.2 A backup repeats a key from before 0.4.0, and the app gets two blobs
 
-Fixed for 0.3.0 while a member has the first blob. Open once that is pruned or deleted. No algorithm exists for 0.1.0 and 0.2.0.
+Fixed for 0.3.0 while a member has the first blob. Open once that is pruned or deleted, and after relay data loss. No algorithm exists for 0.1.0 and 0.2.0.
 
 **Found by** a model that staged the fault model's exceptions on real processes.
 
@@ -27,7 +27,9 @@ A recipient that applied the first blob under 0.3.0 has not indexed it. So the f
 **What remains.**
 
 - The members have pruned or deleted the first blob, or deferred it, and its record has another parent than the repetition. No wait brings it. Only the copy can compute that salt, and only the members have the parent and the hash. So it needs a new message that sends a copy the headers of pruned records, and a hash of each keyed blob with each of them. That was not built.
+- The relay has lost the tokens, so the backup drains and sends before it is detected (92.3, found by a model on real processes). A wait for its changed instance ID would cover a backup in new files, and no snapshot. That was not built.
+- The wait ends early beside a second copy of the directory.
 - A recipient that runs 0.4.0, and applied the first blob under 0.3.0.
 - A record of 0.1.0 or 0.2.0 does not depend on its key: see the two executions of 20.183. No wait helps, since only the original had the key. The default is two blobs, because a `Duplicate` would lose a `sent` blob in one of them. An independent model has upheld this.
 
-**Test.** `test_synced_backup_repeats_a_key_of_release_0_3_0`, `test_backup_that_lacks_the_first_blob_repeats_a_key_of_release_0_3_0`, and for the default `test_backup_repeats_a_key_that_its_original_used_before_the_upgrade`. `test_backup_repeats_a_key_of_release_0_3_0_whose_blob_is_pruned` is an expected failure.
+**Test.** `test_synced_backup_repeats_a_key_of_release_0_3_0`, `test_backup_that_lacks_the_first_blob_repeats_a_key_of_release_0_3_0`, and for the default `test_backup_repeats_a_key_that_its_original_used_before_the_upgrade`. `test_backup_repeats_a_key_of_release_0_3_0_whose_blob_is_pruned` and `test_backup_repeats_a_key_of_release_0_3_0_after_relay_data_loss` are expected failures.
