@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use sorrel_sync::WaitCause;
 
 use super::Schedule;
 use super::operations::Operation;
@@ -41,7 +42,10 @@ impl Schedule {
                 7 if may_add => online.push(self.simulation.add_device(device)),
                 8 | 9 if may_add => {
                     online.retain(|&other| other != device);
-                    online.push(self.replace_online_device(device));
+                    match self.replace_online_device(device) {
+                        Some(successor) => online.push(successor),
+                        None => break,
+                    }
                 }
                 _ => continue,
             }
@@ -75,7 +79,10 @@ impl Schedule {
     }
 
     /// Replaces `device` as the app guide describes, without force. Returns its successor.
-    fn replace_online_device(&mut self, device: DeviceHandle) -> DeviceHandle {
+    ///
+    /// Returns `None` if the addition has shown `device` a delayed marker of its original, and no other member has
+    /// given it the heads. Such a copy must wait.
+    fn replace_online_device(&mut self, device: DeviceHandle) -> Option<DeviceHandle> {
         let simulation = &mut self.simulation;
         let (device_id, successor) = (
             simulation.get_device_id(device),
@@ -87,6 +94,12 @@ impl Schedule {
             simulation.run_for(5 * SECOND);
         }
         if !simulation.is_destroyed(device) {
+            if simulation.get_device_id(device) != device_id
+                && simulation.get_status(device).wait_cause == Some(WaitCause::History)
+            {
+                simulation.cancel_handover(device);
+                return None;
+            }
             simulation.fail(format_args!(
                 "stalled handover: {device:?} to {successor:?}"
             ));
@@ -98,6 +111,6 @@ impl Schedule {
                 "needless force: {successor:?} has {rejection:?} for {device:?}"
             ));
         }
-        successor
+        Some(successor)
     }
 }
