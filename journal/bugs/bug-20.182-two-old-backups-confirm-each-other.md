@@ -1,6 +1,6 @@
 # 20.182 Two backups of 0.1.0 confirm each other
 
-Fixed for copied directories. No algorithm exists for snapshots.
+Fixed for copied directories. Snapshots cannot be told apart, and get a `LostHistory` since [33.7](bug-33.7-old-backups-are-falsely-synced.md).
 
 **Found by** a model that fixed the upgrade.
 

@@ -1,6 +1,6 @@
 # 20.84 A backup of 0.1.0 from before the first `add` is `synced` until another member upgrades
 
-Fixed for copied directories. No algorithm exists for a snapshot.
+Fixed for copied directories. A snapshot cannot be told apart, and gets a `LostHistory` since [33.7](bug-33.7-old-backups-are-falsely-synced.md).
 
 **Found by** a model that tested the operator's tools.
 

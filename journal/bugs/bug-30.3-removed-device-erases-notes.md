@@ -14,4 +14,6 @@
 
 **Open.** Nothing can protect the member of 0.4.0 itself. A device that joins after the removal has no key of the snapshot. A remover of 0.4.0, without the heads, or after relay data loss does not know the number, and a dormant member cannot read it once the relay has lost the slot. In those cases the forwarded deletion looks like one that only the forwarder has got in time.
 
+**Review.** An independent model has upheld the remainder for the member of 0.4.0 itself and for a remover that does not know the number, but one more stored fact decides the two other cases: a welcome could carry the last numbers, and a remover could claim its snapshot again after relay data loss, which is left to try.
+
 **Test.** `test_removed_deleters.py`, whose laptop of 0.4.0 is an expected failure, and `removed_deleters.rs` in the simulator's tests. The `deletion` profile has removed devices that go on deleting, and the oracle's rule "removed deleter".

@@ -32,4 +32,6 @@ A recipient that applied the first blob under 0.3.0 has not indexed it. So the f
 - A recipient that runs 0.4.0, and applied the first blob under 0.3.0.
 - A record of 0.1.0 or 0.2.0 does not depend on its key: see the two executions of 20.183. No wait helps, since only the original had the key. The default is two blobs, because a `Duplicate` would lose a `sent` blob in one of them. An independent model has upheld this.
 
+**Review.** An independent model has upheld the remainder only for 0.1.0 and 0.2.0, for a recipient of 0.4.0, and for a snapshot after relay data loss: the headers of pruned records and the wait of a backup in new files are left to try.
+
 **Test.** `test_synced_backup_repeats_a_key_of_release_0_3_0`, `test_backup_that_lacks_the_first_blob_repeats_a_key_of_release_0_3_0`, and for the default `test_backup_repeats_a_key_that_its_original_used_before_the_upgrade`. `test_backup_repeats_a_key_of_release_0_3_0_whose_blob_is_pruned` and `test_backup_repeats_a_key_of_release_0_3_0_after_relay_data_loss` are expected failures.

@@ -31,4 +31,6 @@ An independent model upheld this for snapshots, and refuted it for a detected co
 | Each `form --no-other-nodes` records a loss. | Every new device takes its first epoch for doubted, which discards more deletions of removed devices ([49.1](bug-49.1-headless-remover.md)). |
 | A detected copy of a founder gets no `sent` until it has added a device. | [20.151](bug-20.151-moved-founder-reports-a-loss.md) returns. |
 
+**Review.** An independent model has upheld the remainder for a snapshot, and not for a detected copy: `form --no-other-nodes` could record a notice that only a founder's copy without a token heeds, which avoids the first remedy's cost, confines the second's to clusters formed that way, and is left to try.
+
 **Test.** `test_completed_leave_is_not_undone`, and `sync_of_the_departed_device_repeats_a_leave_whose_slot_a_member_has_taken` and `backup_from_before_a_founders_first_sync_awaits_its_original_after_a_loss_notice` in the simulator's tests. `test_sent_blob_of_a_founder_backup_reaches_the_members` erases the disks or the machines, and is an expected failure if the operator's directory returns too. `first_backup_of_a_founder_reports_a_loss_and_delivers_its_blob_once_a_member_has_synced` asserts the default. The oracle no longer accepts an undone leave.

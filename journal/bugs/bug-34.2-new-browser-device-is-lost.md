@@ -40,4 +40,6 @@
 
 **Fix.** Every client shares a lock that the erasure takes exclusively, so a later `open` waits for it.
 
+**Review.** An independent model has upheld that a page cannot observe the writeback, but two failed attempts are no proof: a permanent mirror only in a persistent origin, where a full disk caused a wait and no loss, is left to try.
+
 **Test.** `a tab that opens during a pending erasure waits for it`.

@@ -17,4 +17,6 @@ The dormant member has the same mailbox and log in both executions, and no progr
 
 **Open** are also the last two cases above. A lost marker is the situation of 76.1. The other needs a marker for each deletion, and the relay keeps 64. The app gets `Lost` for the number of the discarded deletion.
 
+**Review.** An independent model has upheld that no device can decide the cases of a remover of 0.4.0 and of a lost marker, and has refuted the limit of 15: a marked deletion could name the hashes of all undelivered earlier ones, which needs no further marker and is left to try.
+
 **Test.** `test_deletion_quarantine.py`, whose stolen phone runs 0.4.0 in one case. `erases_nothing_after_a_removal_without_a_snapshot` and `dormant_member_applies_an_unmarked_deletion_that_precedes_a_missing_one` are expected failures. In the simulator's tests, `modified_program_erases_nothing_after_a_removal_without_the_heads`, `repair_answer_erases_nothing_after_a_removal_without_the_heads`, `marked_deletion_proves_earlier_ones_across_a_gap`, `dormant_member_applies_a_deletion_that_precedes_a_missing_one`, `dormant_member_applies_an_interrupted_series_of_deletions` and `dormant_member_applies_each_sent_deletion_after_a_removal_without_the_heads`.

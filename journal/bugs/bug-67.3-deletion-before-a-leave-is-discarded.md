@@ -12,4 +12,6 @@
 
 **Open** if the leave has claimed none: it ran 0.4.0, was interrupted, or was modified already. In one execution such a device deletes and then leaves. In the other it leaves, and a cut-off node stores the same cells. A dormant member finds the same mailbox and log, and no other device needs a copy, so no wait helps. A member's later snapshot would void the `sent` deletions of 0.4.0 in the first, which is plain use, and a modified program can fill the slot first. A member with the heads that syncs, or a `remove` of the ID, ends the exposure.
 
+**Review.** An independent model has upheld the remainder: the two executions are equal for any fact that a member could store, and a program that is modified before its leave may delete as a member anyway.
+
 **Test.** `applies_the_deletion_of_a_device_that_has_left_before_a_restore` and `modified_program_erases_nothing_after_its_leave` in the simulator's tests. `modified_program_erases_nothing_after_a_leave_without_a_snapshot` is an expected failure.

@@ -30,4 +30,6 @@ To make the change is wrong in the first, and to reject it is wrong in the secon
 
 Relay data loss can also take a decision slot, which no device repeats.
 
+**Review.** An independent model has refuted the remainder, because only the order of the queue makes the wait block a removal: the copy could set the inherited change aside as pending until no other ID of its directory is a member, and then report what the log shows, which is right in both executions and is left to try.
+
 **Test.** `cloned_changes.rs` in the simulator's tests. `test_original_of_release_0_4_0_does_not_make_the_change_that_its_copy_has_rejected` is an expected failure.

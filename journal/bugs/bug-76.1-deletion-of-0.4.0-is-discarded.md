@@ -12,4 +12,6 @@
 
 **Cost.** Two requests after an upgrade or a restore, if the device has ever deleted.
 
+**Review.** Another independent model has upheld that no device can decide it, but not that the laptop must be silent: it has the discarded deletion's number, so it could always report that as `Lost` before it is `synced`, as in 73.6, which is left to try.
+
 **Test.** `test_deletion_from_before_the_upgrade_outlasts_its_author`, whose case without a sync is an expected failure.
