@@ -241,6 +241,33 @@ def test_backup_replaces_a_note_after_pruned_edits(root, has_trigger, expected_n
     assert read_notes(backup) == expected_notes
 
 
+def test_backup_recreates_no_note_that_its_original_sent_over_a_deletion(root, has_trigger):
+    """Bug 84.3. In the control, the laptop's earlier note has another name."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    sync_notes(phone)
+    backup = phone.copy_directory("backup")
+    replace_directory(get_notes_directory(phone), get_notes_directory(backup))
+    write_note(backup, "draft.md", "text")
+    earlier_name = "draft.md" if has_trigger else "other.md"
+    write_note(laptop, earlier_name, "earlier")
+    sync_notes(laptop)
+    (get_notes_directory(laptop) / earlier_name).unlink()
+    for device in (laptop, phone):
+        sync_notes(device)
+    write_note(phone, "draft.md", "text")
+    for device in (phone, laptop):
+        sync_notes(device)
+    (get_notes_directory(laptop) / "draft.md").unlink()
+    for device in (laptop, phone):
+        sync_notes(device)
+
+    for device in [backup, laptop] * 3:
+        sync_notes(device, "--timeout=15s", check=False)
+    sync_notes(laptop)
+
+    assert read_notes(laptop) == {}
+
+
 def add_tablet_with_old_file(root, is_deferred):
     """The phone has pruned both versions of `todo.md`. If `is_deferred`, the laptop is offline."""
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")

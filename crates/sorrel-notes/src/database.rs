@@ -128,6 +128,35 @@ impl Database {
         Ok(self.0.prepare_cached(query)?.exists(values)?)
     }
 
+    /// Returns the known change that has created `path` with `content` and `nonce`, also over one deletion.
+    pub fn find_creation(
+        &self,
+        path: &NotePath,
+        content: Option<&[u8]>,
+        nonce: ChangeId,
+    ) -> Result<Option<Change>> {
+        let mut creation = Change {
+            path: path.clone(),
+            parents: vec![nonce],
+            content: content.map(Vec::from),
+        };
+        if self.has_change(&creation)? {
+            return Ok(Some(creation));
+        }
+        // Each candidate costs a hash of the content.
+        if !hash_content(content).map_or(Ok(false), |hash| self.has_version(path, hash))? {
+            return Ok(None);
+        }
+        let mut statement = (self.0).prepare_cached("SELECT id FROM changes WHERE path = ?")?;
+        for id in statement.query_map([path.as_str()], |row| row.get(0))? {
+            creation.parents = vec![id?, nonce];
+            if self.has_change(&creation)? {
+                return Ok(Some(creation));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the heads of `path`, ordered by ID.
     pub fn load_heads(&self, path: &NotePath) -> Result<Vec<Head>> {
         let mut statement = self.0.prepare_cached(

@@ -271,13 +271,9 @@ impl Notebook {
             .database
             .find_restored_nonce(path, difference.new_hash)?;
         let nonce = restored_nonce.unwrap_or(self.nonce);
-        let creation = Change {
-            path: path.clone(),
-            parents: vec![nonce],
-            content: content.clone(),
-        };
         if (!difference.is_known || restored_nonce.is_some())
-            && self.database.has_change(&creation)?
+            && let Some(creation) =
+                (self.database).find_creation(path, content.as_deref(), nonce)?
         {
             // The directory is a backup, whose original has sent this file.
             return (self.database).insert_local_change(&creation, difference.modified_ns);

@@ -1,0 +1,13 @@
+# 84.3 A backup recreates a note that its original had sent over a deletion
+
+**Found by** a model that ran random schedules of the notes app.
+
+**Symptom.** A backup had a new, unsent file. Its original sent it after a peer had created and deleted that path. A peer deleted it again, and the restored backup brought it back.
+
+**Cause.** A backup recognizes its original's change by its ID, and tried only the one whose sole parent is the nonce. This one also had the deletion as a parent.
+
+**Fix.** If the file equals a known version, it also tries each known change of that path as the other parent. With two concurrent deletions as parents, the file still returns, as an edit that wins over a deletion.
+
+**Cost.** For such a file, one hash per known change of its path.
+
+**Test.** `test_backup_recreates_no_note_that_its_original_sent_over_a_deletion`.
