@@ -1,6 +1,6 @@
 # 84.3 A backup recreates a note that its original had sent over a deletion
 
-**Found by** a model that ran random schedules of the notes app.
+**Found by** a model that ran random schedules of the notes app. Another reduced it, as 93.1.
 
 **Symptom.** A backup had a new, unsent file. Its original sent it after a peer had created and deleted that path. A peer deleted it again, and the restored backup brought it back.
 

@@ -12,7 +12,7 @@ from harness.deletions import send_blob
 from harness.devices import create_group, decode_blobs, parse_events, select_events, sync_devices
 from harness.isolation import fill_volume, mount_volume
 from harness.npm_package import start_pair
-from harness.processes import MIB, require
+from harness.processes import MIB, require, run_command
 
 MAX_DATABASE_BYTES = 4 * MIB
 BLOB_BYTES = 2000
@@ -237,5 +237,18 @@ def test_database_without_a_reserve_opens_on_a_full_disk(root, has_trigger):
     fill_volume(root / "volume", 0 if has_trigger else 64 * MIB)
 
     result = phone.run_command("prune", check=False)
+
+    assert result.returncode == 0, result.stderr
+
+
+def test_reserve_stays_below_the_file_size_limit(root, has_trigger):
+    """Bug 93.2. The database fits the limit, and its reserve would not."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(MIB) for _ in range(7)])
+    sync_devices([laptop, phone])
+    (phone.directory / "device.reserve").unlink(missing_ok=True)
+    limits = ["prlimit", f"--fsize={(10 if has_trigger else 64) * MIB}", "--core=0"]
+
+    result = run_command(*limits, *phone.build_command("status"), check=False)
 
     assert result.returncode == 0, result.stderr

@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{FallocateFlags, FlockOperation, fallocate, flock};
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 
 use super::{DiskSpace, FileStatus, LockKind};
 
@@ -100,6 +101,10 @@ pub fn unlock_file(file: &File) -> io::Result<()> {
 
 /// Extends `file` to `size_bytes` with allocated blocks. Returns false if its file system cannot.
 pub fn allocate_file(file: &File, size_bytes: u64) -> io::Result<bool> {
+    // The attempt would raise `SIGXFSZ`, which ends the process.
+    if (getrlimit(Resource::Fsize).current).is_some_and(|max_bytes| size_bytes > max_bytes) {
+        return Err(Errno::FBIG.into());
+    }
     match fallocate(file, FallocateFlags::empty(), 0, size_bytes) {
         Err(Errno::OPNOTSUPP) => Ok(false),
         result => Ok(result.map(|()| true)?),
