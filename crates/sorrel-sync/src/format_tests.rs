@@ -129,6 +129,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
+        FirstNamedSeqs,
     ]
 };
 
@@ -227,7 +228,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::PartialHeads | Singleton::HasDeletions => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
-        Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
+        Singleton::SilentBlobs | Singleton::FirstNamedSeqs => {
+            Fixtures::assert_samples::<ByDevice<u64>>
+        }
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
         Singleton::DuePublication | Singleton::WasCopied | Singleton::UnfinishedRestore => {
             Fixtures::assert_samples::<bool>
