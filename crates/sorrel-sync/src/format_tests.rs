@@ -129,7 +129,6 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnprovenImport,
         UnreportedDeletions,
         ReportedEnds,
-        FirstNamedSeqs,
     ]
 };
 
@@ -228,9 +227,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::PartialHeads | Singleton::HasDeletions => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
-        Singleton::SilentBlobs | Singleton::FirstNamedSeqs => {
-            Fixtures::assert_samples::<ByDevice<u64>>
-        }
+        Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
         Singleton::DuePublication | Singleton::WasCopied | Singleton::UnfinishedRestore => {
             Fixtures::assert_samples::<bool>

@@ -120,7 +120,7 @@ fn deletes_the_fragments_of_an_answer_that_arrive_after_its_blob() {
 
 #[test]
 fn deletes_the_fragments_of_an_original_that_a_repair_has_overtaken() {
-    let (mut simulation, [author, recipient]) = overtake_original(true);
+    let (mut simulation, [author, recipient]) = overtake_original();
 
     simulation.set_presence(author, Presence::Online);
     simulation.run_for(MINUTE);
@@ -129,19 +129,9 @@ fn deletes_the_fragments_of_an_original_that_a_repair_has_overtaken() {
 }
 
 #[test]
-fn prunes_the_fragments_of_an_original_while_its_author_sleeps() {
-    let (mut simulation, [_, recipient]) = overtake_original(true);
-
-    assert!(simulation.prune(recipient) > 0);
-
-    let entry_count = simulation.count_fragment_entries(recipient);
-    assert_eq!(entry_count, 0);
-}
-
-#[test]
 #[should_panic(expected = "known issue: 20.147")]
-fn prunes_the_fragments_of_an_original_of_release_0_4_0() {
-    let (mut simulation, [_, recipient]) = overtake_original(false);
+fn prunes_the_fragments_of_an_original_while_its_author_sleeps() {
+    let (mut simulation, [_, recipient]) = overtake_original();
 
     assert!(simulation.prune(recipient) > 0);
 
@@ -151,12 +141,9 @@ fn prunes_the_fragments_of_an_original_of_release_0_4_0() {
 
 /// Returns a sleeping author, and a connected recipient that has its photo from a holder. The
 /// recipient also has a few fragments of the original, without the first.
-fn overtake_original(names_records: bool) -> (Simulation, [DeviceHandle; 2]) {
+fn overtake_original() -> (Simulation, [DeviceHandle; 2]) {
     let mut simulation = Simulation::from_seed(7);
     let [author, _, recipient] = simulation.create_group();
-    if !names_records {
-        simulation.omit_record_names(author);
-    }
     simulation.run_for(MINUTE);
     simulation.set_presence(recipient, Presence::Asleep);
     let mut blobs = simulation.send_blobs(author, 1, PHOTO_BYTES);

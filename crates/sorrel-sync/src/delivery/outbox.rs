@@ -52,8 +52,6 @@ pub(crate) struct Outbox {
     rewound_seqs: Cached<BTreeMap<DeviceId, Vec<u64>>>,
     history_seqs: Cached<BTreeMap<DeviceId, HistorySeqs>>,
     skipped_copies: Cached<SkippedCopies>,
-    /// By own ID: the first record whose message ID names it. Release 0.4.0 may have begun the upload of earlier ones.
-    first_named_seqs: Cached<BTreeMap<DeviceId, u64>>,
     /// Those of this commit, by recipient.
     new_skips: Vec<(DeviceId, BlobId)>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
@@ -123,7 +121,6 @@ impl Outbox {
         self.history_seqs
             .transfer_state(database, Singleton::HistorySeqs, direction)?;
         (self.skipped_copies).transfer_state(database, Singleton::SkippedCopies, direction)?;
-        (self.first_named_seqs).transfer_state(database, Singleton::FirstNamedSeqs, direction)?;
         self.stored
             .transfer_state(database, Singleton::Outbox, direction)
     }
@@ -207,9 +204,6 @@ impl Outbox {
     }
 
     pub fn record_send(&mut self, id: BlobId) {
-        if !self.first_named_seqs.contains_key(&id.sender) {
-            self.first_named_seqs.insert(id.sender, id.seq);
-        }
         self.first_own_id.get_or_insert(id);
         self.last_own_id = Some(id);
     }

@@ -39,7 +39,6 @@ pub(crate) struct Hooks {
     /// The deletions that this process has signed, while it has `traces`.
     pub deletion_ids: Vec<RecordId>,
     pub skips_deletion_check: bool,
-    pub omits_record_names: bool,
 }
 
 impl Hooks {

@@ -9,7 +9,6 @@ use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::{Cell, CellId, ReleaseKey};
 
 use crate::base::identity::Secret;
-use crate::base::record::Position;
 use crate::message::envelope::{
     CellSealer, FRAGMENT_BYTES, FragmentHeader, MessageKind, SharedRun,
 };
@@ -25,8 +24,6 @@ pub(crate) struct OutgoingMessage {
     pub keys: MessageKeys,
     /// An encoded report for the padding of the last cell, or nothing.
     pub report: Bytes,
-    /// Replaces the message ID that the secret determines.
-    pub named_id: Option<u64>,
     /// The message, in segments, so that all recipients share one buffer of a large blob.
     segments: Vec<Bytes>,
 }
@@ -41,24 +38,12 @@ pub(crate) struct MessageKeys {
     pub cell_count: usize,
 }
 
-/// Returns the ID of an original from which each fragment shows its record: the start of its hash, and its number.
-pub(crate) fn derive_named_message_id(position: Position) -> u64 {
-    let hash_start = u32::from_be_bytes(std::array::from_fn(|index| position.hash.0[index]));
-    u64::from(hash_start) << 32 | u64::from(position.seq as u32)
-}
-
-/// Returns the record number in a result of [`derive_named_message_id`].
-pub(crate) fn get_named_seq(message_id: u64) -> u64 {
-    u64::from(message_id as u32)
-}
-
 impl OutgoingMessage {
     pub fn new(kind: MessageKind, secret: Secret, segments: Vec<Bytes>) -> Self {
         Self {
             kind,
             keys: MessageKeys::new(secret, segments.iter().map(Bytes::len).sum()),
             report: Bytes::new(),
-            named_id: None,
             segments,
         }
     }
@@ -101,9 +86,7 @@ impl OutgoingMessage {
     fn build_header(&self, index: usize) -> FragmentHeader {
         FragmentHeader {
             kind: self.kind,
-            message_id: self.named_id.unwrap_or_else(|| {
-                u64::from_be_bytes(derive_bytes("message id 2", &[&self.keys.secret.0]))
-            }),
+            message_id: u64::from_be_bytes(derive_bytes("message id 2", &[&self.keys.secret.0])),
             index: index as u16,
             count: self.keys.cell_count as u16,
         }

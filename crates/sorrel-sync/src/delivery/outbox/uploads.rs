@@ -22,7 +22,7 @@ use crate::message::envelope::{CellSealer, MessageKind};
 use crate::message::{Report, encode_record};
 use crate::roster::group::Group;
 use crate::transport::context::Context;
-use crate::transport::outgoing::{MessageKeys, OutgoingMessage, derive_named_message_id};
+use crate::transport::outgoing::{MessageKeys, OutgoingMessage};
 use crate::transport::upload::{RunRequests, Upload, UploadProgress};
 
 /// Size from which a blob that another upload has loaded is worth searching for.
@@ -415,14 +415,7 @@ impl Outbox {
         let trailer = inputs.history.encode_trailer(std::slice::from_ref(record));
         let segments = vec![batch.into(), payload.clone(), trailer];
         let secret = (inputs.history).derive_message_secret(record.id, loaded.dealer.get_secret());
-        let first_seq = self.first_named_seqs.get(&sender);
-        // A record with an alias has a second message.
-        let is_named = first_seq.is_some_and(|&first_seq| first_seq <= seq)
-            && secret == loaded.dealer.get_secret();
-        #[cfg(feature = "simulation")]
-        let is_named = is_named && !context.hooks.omits_record_names;
         let mut message = OutgoingMessage::new(MessageKind::Original, secret, segments);
-        message.named_id = is_named.then(|| derive_named_message_id(record.id.position));
         #[cfg(feature = "simulation")]
         context.hooks.trace_message(
             &message.keys,

@@ -4,7 +4,6 @@
 //! Neither age nor number shows that a message is superseded. Only these facts do:
 //!
 //! - Its first fragment names records that are applied, or a status that is not the newest.
-//! - It is an original whose message ID names an applied record. Only a prune checks that.
 //! - It is a transfer, and no record is missing.
 //! - Its sender is no member, and the sealed mailboxes are drained.
 //! - It is a status or an original, and no record is missing that its sender had signed when it answered a
@@ -30,7 +29,6 @@ use crate::peers::exchange::Exchange;
 use crate::roster::Roster;
 use crate::roster::group::Group;
 use crate::transport::context::Context;
-use crate::transport::outgoing::{derive_named_message_id, get_named_seq};
 
 /// Most storage for the incomplete messages of one sender, in cells: twice a default mailbox. An
 /// unmodified sender leaves at most one mailbox of them, when it releases a backlog that is partly read.
@@ -205,28 +203,13 @@ fn has_all_records(sender: DeviceId, history: &History, roster: &Roster) -> bool
     streams.all(|stream| stream.count_missing_records() == 0)
 }
 
-/// Returns whether the start or the ID of `partial` names its records, and each of them is applied.
+/// Returns whether the start of `partial` names its records, and each of them is applied.
 fn are_records_applied(
     partial: &Partial,
     history: &History,
     database: &mut Database,
 ) -> StorageResult<bool> {
     let id = partial.id;
-    if id.kind == MessageKind::Original && !partial.has_fragment(0) {
-        // A copy also uploads the records of its earlier IDs.
-        let mut records = Vec::new();
-        for author in history.iterate_authors() {
-            records.extend(StoredRecord::list_applied(
-                author,
-                get_named_seq(id.message_id),
-                database,
-            )?);
-        }
-        return Ok(records.iter().any(|record| {
-            derive_named_message_id(record.id.position) == id.message_id
-                && !history.awaits_unproven_blob(record)
-        }));
-    }
     if id.kind == MessageKind::Status || !partial.has_fragment(0) {
         return Ok(false);
     }
