@@ -54,7 +54,7 @@ fn keeps_every_promise_while_apps_delete_and_replace_blobs() {
 #[test]
 fn keeps_every_promise_with_backlogs_above_the_free_space() {
     let summaries = run_seeds(0..64, Profile::SizedDisks);
-    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 3000);
+    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 4500);
 }
 
 /// Bugs 57.1 and 57.2.

@@ -293,9 +293,20 @@ fn sign_attached_deletion(sender: &mut TestDevice, id: RecordId) -> ArrivedRecor
     deletion.unwrap()
 }
 
-/// Bug 58.1. With `has_gap`, an earlier deletion of that author has reached no member.
 #[test]
 fn attached_deletion_of_a_removed_author_reaches_every_member() {
+    assert_attached_deletion_spreads(true);
+}
+
+/// Known issue 58.1. An author of release 0.4.0 leaves no marker, so its snapshot voids the deletion.
+#[test]
+#[should_panic(expected = "has_gap=false is_removed_first=true")]
+fn attached_deletion_without_a_marker_reaches_every_member() {
+    assert_attached_deletion_spreads(false);
+}
+
+/// Bug 58.1. With `has_gap`, an earlier deletion of that author has reached no member.
+fn assert_attached_deletion_spreads(has_marker: bool) {
     for (has_gap, is_removed_first) in [(false, false), (false, true), (true, false), (true, true)]
     {
         let mut relay = TestRelay::default();
@@ -311,9 +322,8 @@ fn attached_deletion_of_a_removed_author_reaches_every_member() {
         (sender.device.send_with_options("third".into(), &options)).unwrap();
         relay.run_devices(&mut [&mut sender, &mut holder, &mut other]);
         let deletion = sign_attached_deletion(&mut sender, ids[1]);
-        // An author leaves its marker before any upload. A snapshot without it would void the deletion.
         let marker_count = relay.count_markers();
-        while relay.count_markers() == marker_count {
+        while has_marker && relay.count_markers() == marker_count {
             assert!(relay.run_commit(&mut sender));
         }
 
