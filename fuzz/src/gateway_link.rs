@@ -144,10 +144,10 @@ pub fn run_input(input: &[u8]) {
         send_body(round, UpstreamBody::Ack(sealed));
         send_body(round / 2, UpstreamBody::Unsubscribe);
     }
-    assert_eq!(
-        relay.handle_frame(GatewayLinkFrame::Ping).last(),
-        Some(&NodeLinkFrame::Pong)
-    );
+    assert!(matches!(
+        relay.handle_frame(GatewayLinkFrame::Ping)[..],
+        [NodeLinkFrame::Pong] | [NodeLinkFrame::Stamp(_), NodeLinkFrame::Pong]
+    ));
 }
 
 impl Serialize for Plaintext {
