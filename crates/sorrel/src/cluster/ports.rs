@@ -27,8 +27,8 @@ impl PortReservations {
     pub fn reserve_new(&mut self) -> Result<SocketAddr> {
         let (address, socket) = (0..MAX_ATTEMPT_COUNT)
             .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORT_RANGE))))
-            .filter(|address| try_bind(*address, false).is_ok())
-            .find_map(|address| Some((address, UdpSocket::bind(address).ok()?)))
+            .filter_map(|address| Some((address, UdpSocket::bind(address).ok()?)))
+            .find(|(address, _)| try_bind(*address, false).is_ok())
             .with_context(|| format!("no free port in port_range={PORT_RANGE:?}"))?;
         self.0.push(socket);
         Ok(address)
@@ -58,16 +58,19 @@ fn leave_closed_connection(address: SocketAddr) -> io::Result<()> {
 
 /// Fails if something listens on `address`. It does not listen itself, so it blocks no server.
 pub(super) fn check_free(address: SocketAddr) -> io::Result<()> {
-    try_bind(address, true)
+    try_bind(address, true).map(drop)
 }
 
-fn try_bind(address: SocketAddr, should_reuse: bool) -> io::Result<()> {
+/// The returned socket blocks no other. A process that another thread is starting has a copy of it until `exec`.
+fn try_bind(address: SocketAddr, should_reuse: bool) -> io::Result<TcpSocket> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_reuseaddr(should_reuse)?;
-    socket.bind(address)
+    socket.bind(address)?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -78,6 +81,15 @@ mod tests {
     fn port_of_a_stopped_cluster_is_free_only_for_its_restart() {
         let address = PortReservations::default().reserve_new().unwrap();
         assert!(try_bind(address, false).is_err());
+        TcpListener::bind(address).unwrap();
+    }
+
+    #[test]
+    fn inherited_probe_does_not_block_its_port() {
+        let inherited_socket = try_bind((Ipv4Addr::LOCALHOST, 0).into(), false).unwrap();
+        let address = inherited_socket.local_addr().unwrap();
+
+        check_free(address).unwrap();
         TcpListener::bind(address).unwrap();
     }
 }

@@ -197,6 +197,8 @@ async fn machine_snapshot_does_not_vote_with_a_replica_that_was_down() {
     cluster.restart(rolled_back).await.unwrap();
     client.append_everywhere().await;
 
+    // Its stamp would expose the rollback without a witness.
+    cluster.kill(ProcessId::Gateway(0)).await.unwrap();
     cluster.kill(rolled_back).await.unwrap();
     cluster.kill(current).await.unwrap();
     for (target, backup) in std::iter::zip(&node_directories, &backups) {
@@ -222,6 +224,7 @@ async fn machine_snapshot_does_not_vote_with_a_replica_that_was_down() {
     cluster.restart(current).await.unwrap();
     let status = wait_for_replicas(&cluster, 3).await;
     assert_ne!(get_incarnation(&status, 0), Incarnation::INITIAL);
+    cluster.restart(ProcessId::Gateway(0)).await.unwrap();
     client.assert_delivery(&cluster).await;
 }
 
