@@ -22,6 +22,6 @@ A skipped transfer of several records counts unless a member without a copy has 
 
 The other members are then usually backups, which lack the backlog too, and acknowledge none of it before their own loss report. So a pass uploads the records that they request, and its polls say that it lacks the ends of its own loss reports. Such an interim answer names every branch of that stream, and needs the same proof.
 
-**Still open.** By reading, and without a test: transfers of a former or restored member behind the lost blobs must all be stored before the report, and may exceed the free space. A browser states no free space, and its reserve is too small for an estimate.
+**Still open.** One case of lost blobs, by reading and without a test: transfers of a former or restored member behind the lost blobs must all be stored before the report, and may exceed the free space. A browser states no free space, and its reserve is too small for an estimate.
 
 **Tests.** `portions::*`, and the profile `sized-disks`. `test_browser_receives_a_backlog_above_its_quota` is an expected failure.

@@ -9,6 +9,6 @@ A bug of the check, not of the product.
 **Cause.** A destroyed original's last upload reached the relay after its backup had read the markers. The backup stayed `synced` under the old ID, until the check's `add` read them again.
 It then took a new ID and needed a member's heads, but every other member was destroyed. That wait is right: the marker says that the original may have sent further blobs.
 
-**Fix.** The check ends if the device has taken a new ID since the replacement began, and still waits for the heads. The group must then converge as usual.
+**Fix.** The check ends if the device has taken a new ID since the replacement began, still waits for the heads, and no other member is online. The group must then converge as usual.
 
 **Test.** That seed.

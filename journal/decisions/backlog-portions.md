@@ -19,14 +19,13 @@ They precede [49.7](../bugs/bug-49.7-small-blobs-overfill-a-portion.md), which m
 |---|---|---|---|---|
 | Downloads | 3.6 | 3.1 | 3.1 | 4.2 |
 
-After the fix of [48.1](../bugs/bug-48.1-portions-behind-a-gap.md) they were 4.3, 3.4, 3.4 and 4.2, and just before it 4.1 at 5 KB. Two changes then met the goal of four downloads:
+After the fix of [48.1](../bugs/bug-48.1-portions-behind-a-gap.md) they were 4.3, 3.4, 3.4 and 4.2, and just before it 4.1 at 5 KB. Two changes were then tried, on a saturated machine, with one or two runs each:
 
-| Change | Cause | Downloads before and after |
-|---|---|---|
-| After a portion that can be pruned, the next pass waits for a `prune`, a sync or 5 minutes. | After 10 s, `recv` downloaded the mailbox again for the little space that was left. | 5 KB: 4.14, 3.76 |
-| The first message after a portion takes the space that the portion turns out not to need. | At 10 MiB a portion is one blob, because joining it takes its size again. That left 8 MiB unused. | 10 MiB: 4.23, 3.54. 7.5 MiB: 4.07, 3.08 |
+| Change | Cause | Downloads before and after | Result |
+|---|---|---|---|
+| After a portion that can be pruned, the next pass waits for a `prune`, a sync or 5 minutes. | After 10 s, `recv` downloaded the mailbox again for the little space that was left. | 5 KB: 4.14, 3.84 | Kept, if the rest cannot fit ([92.4](../bugs/bug-92.4-backlog-that-fits-waits-for-a-prune.md)) |
+| The first message after a portion takes the space that the portion turns out not to need. | At 10 MiB a portion is one blob, because joining it takes its size again. That leaves 8 MiB unused. | 10 MiB: 4.23, 3.54. 7.5 MiB: 4.07, 3.08 | Built in 2e24a429, and reverted: one run of four never got its last blob, and another filled the disk for a round. Neither was traced. |
 
-Both were measured together, in one run before and one or two after, on a saturated machine. 1 MiB now takes 2.95. Blobs below 5 KB were not measured, and need more passes, because each takes 2,800 bytes beside its cells.
-A first version also began the last pass at once if its one blob fitted only without the join, which filled the disk until the next round.
+So the goal of four downloads is met at 5 KB, and missed at 10 MiB with 4.24. Blobs below 5 KB were not measured, and need more passes, because each takes 2,800 bytes beside its cells.
 
 **Wrong guess.** The simulator passed at once, and the first runs on SQLite delivered nothing at 5 KB and at 10 MiB. The model relay has no limit on unacked cells, and the simulated disk has no write-ahead log.

@@ -57,13 +57,13 @@ fn receives_a_backlog_in_portions_with_at_most_four_downloads() {
     }
 }
 
-/// Returns a laptop that has been online for 6 s, with too little space for its backlog.
-fn take_first_portion(blob_bytes: u32) -> (Simulation, DeviceHandle) {
+/// Returns a laptop that has been online for 6 s, with `disk_bytes` for its backlog.
+fn take_first_portion(blob_bytes: u32, disk_bytes: u64) -> (Simulation, DeviceHandle) {
     let mut simulation = Simulation::from_seed(3);
     let [author, laptop] = simulation.create_group();
     simulation.set_presence(laptop, Presence::Asleep);
     send_backlog(&mut simulation, author, blob_bytes);
-    simulation.set_disk_space(laptop, DiskSpace::Limited(DISK_BYTES));
+    simulation.set_disk_space(laptop, DiskSpace::Limited(disk_bytes));
     simulation.set_presence(laptop, Presence::Online);
     simulation.run_for(MINUTE / 10);
     (simulation, laptop)
@@ -71,7 +71,7 @@ fn take_first_portion(blob_bytes: u32) -> (Simulation, DeviceHandle) {
 
 #[test]
 fn stores_no_further_portion_until_the_app_prunes() {
-    let (mut simulation, laptop) = take_first_portion(5000);
+    let (mut simulation, laptop) = take_first_portion(5000, DISK_BYTES);
     let blob_count = simulation.list_inbox(laptop).len();
 
     simulation.run_for(4 * MINUTE);
@@ -82,14 +82,15 @@ fn stores_no_further_portion_until_the_app_prunes() {
     assert!(simulation.list_inbox(laptop).len() > blob_count);
 }
 
+/// Bug 92.4. The first portion leaves blobs that fit.
 #[test]
-fn fills_the_rest_of_a_portion_with_cells_of_the_next_blob() {
-    let (simulation, laptop) = take_first_portion(380_000);
+fn receives_a_backlog_that_fits_without_a_prune() {
+    let (mut simulation, laptop) = take_first_portion(5000, DISK_BYTES * 7 / 4);
 
-    assert_eq!(simulation.list_inbox(laptop).len(), 1);
-    // The other three blobs have 1,173 cells, of which the first pass stores a tenth at random.
-    let cell_count = simulation.count_stored_cells(laptop).data_cells;
-    assert!(cell_count < 1000, "cell_count={cell_count}");
+    simulation.run_for(2 * MINUTE);
+
+    let state = simulation.get_sync_state(laptop);
+    assert!(matches!(state, SyncState::Synced { .. }), "{state:?}");
 }
 
 #[test]

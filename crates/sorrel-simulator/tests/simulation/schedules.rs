@@ -57,6 +57,14 @@ fn keeps_every_promise_with_backlogs_above_the_free_space() {
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 4500);
 }
 
+/// Bug 83.1.
+#[test]
+fn takes_a_repair_answer_in_portions_that_arrives_in_random_order() {
+    for seed in [83_300_108, 83_300_399] {
+        run_seeds(seed..seed + 1, Profile::SizedDisks);
+    }
+}
+
 /// Bugs 57.1 and 57.2.
 #[test]
 fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {

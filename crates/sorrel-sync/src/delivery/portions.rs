@@ -55,14 +55,13 @@ const SAMPLED_CELL_COUNT: usize = 128;
 /// The order takes at most about a sixth of the free space.
 const FREE_BYTES_PER_ORDER_ENTRY: u64 = 64;
 
-/// The ID and the numbers of skipped cells, of records and of fragments of each message. The inbox needs the first
-/// ones first.
-pub(crate) type BacklogOrder = Vec<(u64, u16, u16, u16)>;
+/// The ID and the numbers of skipped cells and of records of each message. The inbox needs the first ones first.
+pub(crate) type BacklogOrder = Vec<(u64, u16, u16)>;
 
 #[derive(Default)]
 pub(crate) struct Portions {
     order: Cached<BacklogOrder>,
-    /// The storage that cells outside of a portion have taken in a low space, since the last pass, or drain without orphans.
+    /// The storage that cells outside of a portion have taken in a low space, since the last pass, or drain without unordered records.
     unordered_bytes: Cached<u64>,
     /// The cells that an unfinished pass has estimated to remain, if they fit. Connections may be too short for any
     /// pass, so the next ones store that many in any order.
@@ -77,14 +76,11 @@ struct Pass {
     portion_ids: BTreeSet<u64>,
     /// The storage that the cells of the portion still need.
     pending_bytes: u64,
-    /// The first message after the portion, and the free space that its cells must leave beside `pending_bytes`.
-    /// They use what the portion needs less than estimated, so the next pass downloads less.
-    next_message: Option<(u64, u64)>,
-    /// The portion is one message, which may have no room for its join until the app has pruned.
-    exceeds_estimate: bool,
     /// The portion is the rest of the order, so cells that have arrived since may be stored too.
     is_last: bool,
     skipped: BTreeMap<MessageId, SkippedMessage>,
+    /// Its first skipped cell has followed the drain. So it ends at once, and knows too few cells for an order.
+    is_partial: bool,
     /// The first skipped cells, each with the number of fragments of its message.
     samples: Vec<(CellId, u16)>,
 }
@@ -103,9 +99,9 @@ struct MessageStart {
     record_count: u16,
 }
 
-/// Whether the first record of a message is behind a leading gap, how far it is beyond the head of its stream,
-/// whether most of its cells are skipped, and its sequence number.
-type Rank = (bool, u64, bool, u64);
+/// Whether the first record of a message is behind a leading gap, how far it is beyond the head of its stream, and
+/// its sequence number.
+type Rank = (bool, u64, u64);
 
 impl Portions {
     pub fn transfer_state(
@@ -122,11 +118,11 @@ impl Portions {
         self.pass = None;
     }
 
-    pub fn handle_drain(&mut self, history: &History) {
+    pub fn handle_drain(&mut self, has_unordered_records: bool) {
         if !self.order.is_empty() || *self.fitting_count > 0 {
             (*self.order, *self.fitting_count) = (Vec::new(), 0);
         }
-        if *self.unordered_bytes > 0 && history.count_orphans() == 0 {
+        if *self.unordered_bytes > 0 && !has_unordered_records {
             *self.unordered_bytes = 0;
         }
     }
@@ -137,7 +133,7 @@ impl Portions {
     pub fn skip_messages(
         &mut self,
         groups: &mut FragmentGroups,
-        free_bytes: u64,
+        (free_bytes, follows_drain): (u64, bool),
         (history, reassembly): (&History, &mut Reassembly),
         context: &mut Context,
     ) -> StorageResult<BTreeSet<MessageId>> {
@@ -150,24 +146,15 @@ impl Portions {
                 &context.database,
             )?),
         };
-        let (mut other_ids, mut other_bytes, mut portion_bytes) = (BTreeSet::new(), 0, 0);
+        let (mut other_ids, mut other_bytes) = (BTreeSet::new(), 0);
         for (&id, fragments) in groups.iter() {
             let cell_bytes = STORED_CELL_BYTES * fragments.len() as u64;
             if pass.portion_ids.contains(&id.message_id) {
                 pass.pending_bytes = pass.pending_bytes.saturating_sub(cell_bytes);
-                portion_bytes += cell_bytes;
             } else if id.kind != MessageKind::Status {
                 other_ids.insert(id);
                 other_bytes += cell_bytes + STORED_MESSAGE_BYTES;
             }
-        }
-        if let Some((next_id, spare_bytes)) = pass.next_message
-            && let Some(&id) = other_ids.iter().find(|id| id.message_id == next_id)
-            && let bytes = STORED_CELL_BYTES * groups[&id].len() as u64 + STORED_MESSAGE_BYTES
-            && pass.pending_bytes + portion_bytes + spare_bytes + bytes <= free_bytes
-        {
-            other_ids.remove(&id);
-            other_bytes -= bytes;
         }
         if other_ids.is_empty() {
             return Ok(other_ids);
@@ -197,7 +184,12 @@ impl Portions {
                 continue;
             }
             let fragments = groups.remove(&id).expect("`id` is a key of `groups`");
+            pass.is_partial |= follows_drain && pass.skipped.is_empty();
             let message = pass.skipped.entry(id).or_default();
+            if follows_drain {
+                // Its other cells are probably on their way.
+                message.cell_count = id.fragment_count;
+            }
             message.cell_count =
                 (message.cell_count.saturating_add(fragments.len() as u16)).min(id.fragment_count);
             let start = (fragments.get(&0)).map(|start| parse_start(start));
@@ -245,7 +237,7 @@ impl Portions {
         reassembly: &Reassembly,
         database: &mut Database,
     ) -> StorageResult<BTreeMap<DeviceId, (u64, RecordId)>> {
-        let Some(pass) = &mut self.pass else {
+        let Some(pass) = self.pass.as_mut().filter(|pass| !pass.is_partial) else {
             return Ok(BTreeMap::new());
         };
         let mut lowest_parents = BTreeMap::new();
@@ -312,9 +304,16 @@ impl Portions {
         })
     }
 
-    /// Returns whether the open subscription has had room for a portion.
-    pub fn has_portion(&self) -> bool {
-        (self.pass.as_ref()).is_some_and(|pass| !pass.portion_ids.is_empty())
+    /// Returns whether the pass has taken a portion, and has skipped more than `free_bytes`.
+    pub fn has_left_more_than(&self, free_bytes: u64) -> bool {
+        self.pass.as_ref().is_some_and(|pass| {
+            let counts = (pass.skipped.values()).map(|message| u64::from(message.cell_count));
+            !pass.portion_ids.is_empty() && counts.sum::<u64>() * FRAGMENT_BYTES as u64 > free_bytes
+        })
+    }
+
+    pub fn is_pass_partial(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.is_partial)
     }
 
     /// Returns whether the pass has skipped a transfer from `sender`.
@@ -334,6 +333,10 @@ impl Portions {
         let Some(pass) = self.pass.take().filter(|pass| !pass.skipped.is_empty()) else {
             return Ok(false);
         };
+        if pass.is_partial {
+            (*self.order, *self.fitting_count) = (Vec::new(), 0);
+            return Ok(true);
+        }
         // One orphan shows that records wait for the gap, without which it is not deferred.
         let mut admitted_parents = BTreeSet::new();
         for gap in gaps {
@@ -344,23 +347,13 @@ impl Portions {
         }
         let mut messages = Vec::from_iter(pass.skipped.into_iter().map(|(id, message)| {
             // A message without its first fragment cannot be joined yet.
-            let (mut rank, mut record_count) = ((true, u64::MAX, true, 0), 1);
+            let (mut rank, mut record_count) = ((true, u64::MAX, 0), 1);
             if let Some(start) = message.start {
                 let is_admitted = start.parent.is_some_and(|id| admitted_parents.remove(&id));
                 rank = compute_rank(start.parent, if is_admitted { &[] } else { gaps }, history);
-                // Its stored cells must not keep out another stream's message, which would never free them.
-                rank.2 &= message.cell_count > id.fragment_count / 2;
                 record_count = start.record_count;
             }
-            (
-                rank,
-                (
-                    id.message_id,
-                    message.cell_count,
-                    record_count,
-                    id.fragment_count,
-                ),
-            )
+            (rank, (id.message_id, message.cell_count, record_count))
         }));
         messages.sort_unstable();
         let free_bytes = database.storage.estimate_free_bytes()?.unwrap_or(0);
@@ -374,8 +367,7 @@ impl Portions {
             (self.order).truncate(messages.partition_point(|&((is_blocked, ..), _)| !is_blocked));
         }
         let has_portion = !next_pass.portion_ids.is_empty() && !self.order.is_empty();
-        let has_room = is_last && !next_pass.exceeds_estimate;
-        Ok(has_portion && (pass.is_last || pass.portion_ids.is_empty() || has_room))
+        Ok(has_portion && (pass.is_last || pass.portion_ids.is_empty() || is_last))
     }
 }
 
@@ -392,24 +384,21 @@ impl Pass {
         // The orphans may also wait for a repair, so they must not keep every portion small.
         let mut applied_bytes =
             (history.count_orphans() * applied_record_bytes).min(free_bytes / 2);
-        let (mut next_message, mut exceeds_estimate) = (None, false);
-        for &(id, cell_count, record_count, fragment_count) in order {
+        for &(id, cell_count, record_count) in order {
             let content_bytes = u64::from(cell_count) * FRAGMENT_BYTES as u64;
             let stored_bytes = u64::from(cell_count) * STORED_CELL_BYTES
                 + u64::from(record_count) * STORED_MESSAGE_BYTES;
             // The transaction that joins a message needs its size once more.
-            largest_bytes = largest_bytes.max(u64::from(fragment_count) * FRAGMENT_BYTES as u64);
+            largest_bytes = content_bytes.max(largest_bytes);
             applied_bytes += u64::from(record_count) * applied_record_bytes;
             let spare_bytes = (largest_bytes + applied_bytes).max(free_bytes / SPARE_RATIO);
-            if pending_bytes + stored_bytes + spare_bytes > free_bytes {
-                if !portion_ids.is_empty() {
-                    next_message = Some((id, spare_bytes));
-                    break;
-                } else if content_bytes > free_bytes {
-                    break;
-                }
+            let needed_bytes = match portion_ids.is_empty() {
                 // The estimate must not keep out the next blob.
-                exceeds_estimate = true;
+                true => content_bytes,
+                false => pending_bytes + stored_bytes + spare_bytes,
+            };
+            if needed_bytes > free_bytes {
+                break;
             }
             portion_ids.insert(id);
             pending_bytes += stored_bytes;
@@ -419,9 +408,8 @@ impl Pass {
             is_last: portion_ids.len() == order.len(),
             portion_ids,
             pending_bytes,
-            next_message,
-            exceeds_estimate,
             skipped: BTreeMap::new(),
+            is_partial: false,
             samples: Vec::new(),
         })
     }
@@ -507,7 +495,7 @@ fn compute_rank(parent: Option<RecordId>, gaps: &[RecordRange], history: &Histor
     };
     let distance = position.seq.saturating_sub(find_head_seq(author, history));
     let is_blocked = gaps.iter().any(|gap| gap.author == author);
-    (is_blocked, distance, true, position.seq)
+    (is_blocked, distance, position.seq)
 }
 
 fn find_head_seq(author: DeviceId, history: &History) -> u64 {

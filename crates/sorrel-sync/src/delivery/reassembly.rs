@@ -173,6 +173,10 @@ impl Reassembly {
         Ok(fragments.and_then(|mut fragments| fragments.remove(&0)))
     }
 
+    pub fn count_partial(&self) -> u64 {
+        self.stored.partial_count
+    }
+
     pub fn count_unassembled(&self) -> u64 {
         self.stored.unassembled.len() as u64
     }

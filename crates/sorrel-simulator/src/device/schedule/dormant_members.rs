@@ -42,7 +42,7 @@ impl Schedule {
                 7 if may_add => online.push(self.simulation.add_device(device)),
                 8 | 9 if may_add => {
                     online.retain(|&other| other != device);
-                    match self.replace_online_device(device) {
+                    match self.replace_online_device(device, online.is_empty()) {
                         Some(successor) => online.push(successor),
                         None => break,
                     }
@@ -80,9 +80,13 @@ impl Schedule {
 
     /// Replaces `device` as the app guide describes, without force. Returns its successor.
     ///
-    /// Returns `None` if the addition has shown `device` a delayed marker of its original, and no other member has
-    /// given it the heads. Such a copy must wait.
-    fn replace_online_device(&mut self, device: DeviceHandle) -> Option<DeviceHandle> {
+    /// Returns `None` if the addition has shown `device` a delayed marker of its original, and it `is_alone`: no other
+    /// member is online to give it the heads. Such a copy must wait.
+    fn replace_online_device(
+        &mut self,
+        device: DeviceHandle,
+        is_alone: bool,
+    ) -> Option<DeviceHandle> {
         let simulation = &mut self.simulation;
         let (device_id, successor) = (
             simulation.get_device_id(device),
@@ -94,7 +98,8 @@ impl Schedule {
             simulation.run_for(5 * SECOND);
         }
         if !simulation.is_destroyed(device) {
-            if simulation.get_device_id(device) != device_id
+            if is_alone
+                && simulation.get_device_id(device) != device_id
                 && simulation.get_status(device).wait_cause == Some(WaitCause::History)
             {
                 simulation.cancel_handover(device);

@@ -58,8 +58,13 @@ impl Components {
         } else if let Some(group) = self.group.clone() {
             self.pass_deleted_gaps(&group, context)?;
         }
-        let has_taken_portion = self.portions.has_portion() && !context.status_pass.drops_records();
-        if has_taken_portion && self.has_prunable_records() {
+        // A further pass can apply orphans without needing their space again.
+        if !context.status_pass.drops_records()
+            && self.history.count_orphans() == 0
+            && (context.database.storage.estimate_free_bytes()?)
+                .is_some_and(|free_bytes| self.portions.has_left_more_than(free_bytes))
+            && self.has_prunable_records()
+        {
             context.status_pass.await_pruning();
         }
         self.reader.finish_status_pass(context);
@@ -141,6 +146,7 @@ impl Components {
     /// Returns whether all that was in the mailboxes is in the history, or among the skipped messages of this pass.
     fn knows_skipped_messages(&self, context: &Context) -> bool {
         self.reader.has_read_statuses()
+            && !self.portions.is_pass_partial()
             && !context.status_pass.drops_records()
             && !self.reassembly.has_spooled_fragments()
             && self.reassembly.count_unassembled() == 0
