@@ -468,6 +468,39 @@ fn backup_deletes_the_same_blobs_as_its_removed_original() {
     assert_eq!(count_deletions(&mut simulation, phone), 0);
 }
 
+/// The laptop applies a deletion while its author is a member. The phone removes that author before it has the
+/// deletion or its number.
+fn remove_author_of_unsent_deletion(has_marker: bool) {
+    let (mut simulation, [phone, deleter, laptop], blobs) = create_family(12);
+    simulation.drop_updates(deleter, phone);
+    simulation.drop_updates(laptop, phone);
+    if !has_marker {
+        simulation.skip_deletion_check(deleter);
+    }
+    simulation.delete_blobs(deleter, &blobs);
+    simulation.run_until(|simulation| count_deletions(simulation, laptop) == 1);
+    simulation.destroy(deleter);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.force_removal(phone, deleter);
+    simulation.cancel_update_faults();
+
+    wake_and_converge(&mut simulation);
+
+    assert_eq!(count_deletions(&mut simulation, phone), 1);
+}
+
+#[test]
+fn remover_applies_a_marked_deletion_that_a_member_has_applied() {
+    remove_author_of_unsent_deletion(true);
+}
+
+/// Known issue 81.6. An author of release 0.4.0 leaves no marker, so the remover's snapshot voids the deletion.
+#[test]
+#[should_panic(expected = "false loss: device0 reports blob3, which the member device2 holds")]
+fn remover_applies_an_unmarked_deletion_that_a_member_has_applied() {
+    remove_author_of_unsent_deletion(false);
+}
+
 #[test]
 fn deletion_during_a_recovery_delays_no_later_blob() {
     let (mut simulation, [phone, tablet, laptop], blobs) = create_family(3);
