@@ -173,7 +173,7 @@ impl Components {
         Ok(KnownRecords {
             is_original,
             deletion_ids,
-            last_seq: (is_complete && is_own).then_some(last_seq),
+            last_seq: is_complete.then_some(last_seq),
             is_own,
         })
     }
