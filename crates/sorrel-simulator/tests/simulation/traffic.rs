@@ -335,6 +335,41 @@ fn probes_a_silent_peer_ever_less_often_with_a_short_release_after() {
     assert!(request_count < 2000, "request_count={request_count}");
 }
 
+/// Returns the write requests of 6 hours in which a new device awaits its adder's recovery. The tablet is dormant.
+fn count_requests_during_recovery(config: SimulationConfig) -> u64 {
+    let mut simulation = Simulation::new(config);
+    let [phone, tablet] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.run_for(MINUTE);
+    let new_device = simulation.add_dormant_device(phone);
+    simulation.set_presence(new_device, Presence::Online);
+
+    simulation.run_for(6 * HOUR);
+
+    simulation.get_relay_traffic().write_requests
+}
+
+#[test]
+fn polls_a_recovering_peer_rarely_with_the_default_release_after() {
+    let request_count = count_requests_during_recovery(SimulationConfig::from_seed(21));
+    assert!(request_count < 2000, "request_count={request_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: 81.7")]
+fn polls_a_recovering_peer_ever_less_often_with_a_short_release_after() {
+    let request_count = count_requests_during_recovery(SimulationConfig {
+        release_after: 2 * SECOND,
+        ..SimulationConfig::from_seed(21)
+    });
+    assert!(
+        request_count < 2000,
+        "known issue: 81.7, request_count={request_count}"
+    );
+}
+
 /// Returns the control cells for bursts of blobs in groups of 2 to 8 devices, whose writes meet `faults`.
 fn count_burst_control_cells(faults: FaultRates) -> usize {
     let count_cells = |group_size: usize| {
