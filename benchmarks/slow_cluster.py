@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,14 @@ traffic_share = 1
 """
 
 
+def format_phases(phases: Sequence[tuple[float, float]]) -> str:
+    """Returns a workload's `[[phase]]` tables for pairs of a duration and a send rate."""
+    return "".join(
+        f'[[phase]]\nname = "{index}"\nduration_s = {duration_s}\nrate = {rate}\n'
+        for index, (duration_s, rate) in enumerate(phases)
+    )
+
+
 class SlowCluster(Cluster):
     """Node `index` is in zone `index % 3`."""
 
@@ -56,7 +65,7 @@ class SlowCluster(Cluster):
         super().__init__(executables / "sorrel", root / "relay")
         *other_cpus, self.slow_cpu = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, other_cpus)
-        addresses = generate_addresses(20000 + os.getpid() % 100 * 100)
+        addresses = generate_addresses(20000 + self.slow_cpu % 100 * 100)
         self.nodes = {f"node-{index}": next(addresses) for index in range(node_count)}
         nodes = [f"{address}@{'abc'[i % 3]}" for i, address in enumerate(self.nodes.values())]
         gateways = [next(addresses), next(addresses)]
@@ -78,7 +87,6 @@ class SlowCluster(Cluster):
 
         `groups` is their number, size and dormant members. A phase is a duration and a send rate.
         """
-        name, started_at = f"generator-{len(self.processes)}", time.time()
         group_count, group_size, dormant_count = groups
         workload = WORKLOAD.format(
             seed=len(self.processes),
@@ -88,16 +96,20 @@ class SlowCluster(Cluster):
             group_size=group_size,
             dormant_count=dormant_count,
         )
-        for index, (duration_s, rate) in enumerate(phases):
-            workload += f'[[phase]]\nname = "{index}"\nduration_s = {duration_s}\nrate = {rate}\n'
+        name = f"generator-{len(self.processes)}"
+        return self.start_generator(name, workload + format_phases(phases) + events, "--no-drain")
+
+    def start_generator(self, name: str, workload: str, *options: str) -> float:
+        """Waits for the first phase of `workload`, and returns the enrolment's duration in seconds."""
+        started_at = time.time()
         path, start_path, log_path = (
             self.root / f"{name}.{end}" for end in ("toml", "start", "log")
         )
-        path.write_text(workload + events)
+        path.write_text(workload)
         command: list[Any] = [self.executable.with_name("sorrel-sim"), "run", path]
         command += ["--relay", self.url.strip(), "--start-file", start_path]
         command += ["--report", path.with_suffix(".json"), "--enrolment=in-process"]
-        command += ["--external-node-events", "--no-drain"]
+        command += ["--external-node-events", *options]
         with log_path.open("wb") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
         while "enrolled" not in log_path.read_text():
@@ -109,10 +121,14 @@ class SlowCluster(Cluster):
         self.sleep_until(0)
         return enrolment_s
 
-    def slow_down_nodes(self, cpu_share: float) -> None:
-        """Moves each node's main thread beside busy loops, which leave it about `cpu_share`."""
+    def slow_down_nodes(self, cpu_share: float, names: list[str] | None = None) -> None:
+        """Moves the main threads of `names`, or of all nodes, beside busy loops.
+
+        Those leave each thread about `cpu_share`.
+        """
+        names = names or list(self.nodes)
         # In multiples of the weight of one thread at MAX_NICENESS.
-        total_weight = 1 / cpu_share - len(self.nodes)
+        total_weight = 1 / cpu_share - len(names)
         loop_count = math.ceil(total_weight / WEIGHT_FACTOR ** (MAX_NICENESS - os.nice(0)))
         niceness = MAX_NICENESS - round(math.log(total_weight / loop_count, WEIGHT_FACTOR))
         threads = []
@@ -120,13 +136,18 @@ class SlowCluster(Cluster):
             code = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
             self.processes[f"loop-{index}"] = loop = subprocess.Popen([sys.executable, "-c", code])
             threads.append((loop.pid, niceness))
-        for name in self.nodes:
+        for name in names:
             for task in Path(f"/proc/{self.processes[name].pid}/task").iterdir():
                 if (task / "comm").read_text() == "node\n":
                     threads.append((int(task.name), MAX_NICENESS))
         for thread_id, thread_niceness in threads:
             os.sched_setaffinity(thread_id, [self.slow_cpu])
             os.setpriority(os.PRIO_PROCESS, thread_id, thread_niceness)
+
+    def stop_busy_loops(self) -> None:
+        for name, process in self.processes.items():
+            if name.startswith("loop-"):
+                process.kill()
 
     def pause_nodes(self, names: list[str], duration_s: float) -> None:
         for name in names:
