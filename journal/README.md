@@ -21,4 +21,4 @@ Each entry describes the code of its time. The [manual](../README.md#documentati
 | Security | [cryptographic review](decisions/cryptographic-review.md), [shared cell review](decisions/shared-cell-review.md), [budgets](decisions/budgets.md), [root rotation](decisions/root-rotation.md) |
 | Testing | [device simulator](decisions/device-simulator.md), [honest oracle](decisions/honest-oracle.md), [family and sized disks](measurements/family-and-sized-disks.md), [checker review of 0.5.0](measurements/checker-review-0.5.0.md), [relay simulation](decisions/relay-simulation.md), [membership model](decisions/membership-model.md), [load generator](decisions/load-generator.md) |
 | Runs on many machines | [where the time goes](measurements/where-the-time-goes.md), [scale run](measurements/scale-run.md), [fleet](measurements/fleet.md), [peak on thirty machines](measurements/peak-on-thirty-machines.md), [eight million devices](measurements/eight-million-devices.md), [thousand nodes](measurements/thousand-nodes.md) |
-| Costs | [0.5.0 against 0.4.0](measurements/one-machine-0.5.0.md), [cost of the later fixes](measurements/cost-of-later-fixes.md), [send roofline](measurements/send-roofline.md), [store tail](measurements/store-tail.md), [relay core CPU](measurements/relay-core-cpu.md), [core representation](decisions/core-representation.md), [aged store](measurements/aged-store.md), [device speed](measurements/device-speed.md) |
+| Costs | [0.5.0 against 0.4.0](measurements/one-machine-0.5.0.md), [cost of the later fixes](measurements/cost-of-later-fixes.md), [overloads and a slow node](measurements/overloads-and-a-slow-node.md), [send roofline](measurements/send-roofline.md), [store tail](measurements/store-tail.md), [relay core CPU](measurements/relay-core-cpu.md), [core representation](decisions/core-representation.md), [aged store](measurements/aged-store.md), [device speed](measurements/device-speed.md) |
