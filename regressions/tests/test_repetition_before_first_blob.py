@@ -54,7 +54,9 @@ def test_deletion_of_a_repetition_with_an_alias_ends_the_first_blob(
     send_blob(phone, b"message", "--key=1", "--retain")
     if not has_trigger:
         sync_devices([backup, tablet], 3)
-    repetition_id = send_blob(backup, b"message", "--key=1")
+    # Its upload waits for a member's answer.
+    with Session(tablet):
+        repetition_id = send_blob(backup, b"message", "--key=1")
     if is_pruned:
         sync_devices([backup, phone, tablet], 3)
         prune_devices([backup, phone, tablet])
