@@ -6,8 +6,10 @@
 
 **Cause.** A backup recognizes its original's change by its ID, and tried only the one whose sole parent is the nonce. This one also had the deletion as a parent.
 
-**Fix.** If the file equals a known version, it also tries each known change of that path as the other parent. With two concurrent deletions as parents, the file still returns, as an edit that wins over a deletion.
+**Fix.** If the file equals a known version, it also tries each known change of that path as the other parent.
 
 **Cost.** For such a file, one hash per known change of its path.
+
+**Open,** and without a test: with two concurrent deletions as parents, the file still returns. A model has shown that on real processes. Sending only the nonce as the parent of an unknown path would cover any number, and is left to try.
 
 **Test.** `test_backup_recreates_no_note_that_its_original_sent_over_a_deletion`.

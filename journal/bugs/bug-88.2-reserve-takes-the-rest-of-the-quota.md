@@ -8,6 +8,8 @@
 
 **Fix.** It grows only if twice the growth can be written, and each change closes it. A released reserve returns to its size in the next task, once the file is open again.
 
-**Cost.** Those writes. With 1 MiB or less, which is Chromium's smallest step, a device without a reserve still commits nothing.
+**Cost.** Those writes.
+
+**Open,** and without a test: with 1 MiB or less, which is Chromium's smallest step, a device without a reserve still commits nothing. Another model saw that in 3 of 3 upgrades (93.5), where 0.4.0 syncs and sends. The cause was not traced.
 
 **Test.** `prunes at a full quota, hasReserve=false`.

@@ -8,6 +8,6 @@
 
 **Fix.** A change names the last 1,024 again. No sender knows which version a backup has, and a peer cannot correct it afterwards, because a backup does not send a known version again.
 
-**Cost.** The growth of 31.8 returns. As in 0.4.0, a backup that has lost over 1,024 consecutive changes of one note sees a conflict.
+**Cost.** The growth of 31.8 returns. As in 0.4.0, a backup that has lost over 1,024 consecutive changes of one note still keeps its version. That is open, and has no test.
 
 **Test.** `test_backup_replaces_a_note_after_pruned_edits`.

@@ -69,13 +69,16 @@ Another model that wrote none of them read every change of a test, harness, orac
 |---|---|
 | `headless_blobs` | A new exemption, justified by [87.2](../bugs/bug-87.2-new-device-gets-no-blob.md). It needs a deletion or a blob that one lists, on a device that waits for the heads, and it permits no `synced`. |
 | `has_late_deletion` | The old rule was wrong ([81.4](../bugs/bug-81.4-oracle-counts-a-late-deletion-as-held.md)). The reporter must store that deletion, so nothing is hidden. |
-| `is_skipped_beside_loss` | The old rule was wrong ([86.1](../bugs/bug-86.1-oracle-counts-a-late-stub-as-held.md)). **Wider than its cause**: it also covers a member that has the blob's bytes. |
-| The check of dormant members ends at a late copy. | The old check was wrong ([83.3](../bugs/bug-83.3-check-expects-a-handover-of-a-late-copy.md)). **Wider than its cause**: it also accepts that wait beside an online member. |
+| `is_skipped_beside_loss` | The old rule was wrong ([86.1](../bugs/bug-86.1-oracle-counts-a-late-stub-as-held.md)). It also covered a member that has the blob's bytes: **narrowed** in fd277265. |
+| The check of dormant members ends at a late copy. | The old check was wrong ([83.3](../bugs/bug-83.3-check-expects-a-handover-of-a-late-copy.md)). It also accepted that wait beside an online member: **narrowed** to a device that is alone. |
 | `check_deletion_entry` | The old rule was wrong ([81.5](../bugs/bug-81.5-oracle-confuses-equal-deletions.md)). Stricter: the device must store the deletion, and each match is checked. |
 | `check_sending_epoch`, the deferral after a wipe, the adder's copies, `slow-cpu` | Stricter |
 | `sized-disks` runs 64 seeds instead of 40. | Its unchanged minimum was looser, at 47 blobs per seed instead of 75. It now requires 4,500 of the 5,018 that 76366905 gives, or 70 per seed. |
 | `attached_deletion_of_a_removed_author_reaches_every_member` writes a marker first. | Looser, since an author of 0.4.0 writes none. The old setup is now the expected failure of [58.1](../bugs/bug-58.1-unnamed-deletion-reaches-one-member.md), which had returned unlisted. |
-| The fuzzer of the gateway link requires only that a pong comes last. | **Wider than its cause**, which is one stamp. |
+| The fuzzer of the gateway link required only that a pong comes last. | **Narrowed** in fd277265 to at most one stamp before it. |
+| `machine_snapshot_does_not_vote_with_a_replica_that_was_down` stops the gateway. | As strict: only the witness may expose that rollback, as before there were stamps. |
+| `test_deletion_of_a_repetition_with_an_alias_ends_the_first_blob` runs a member during the send. | As strict. The backup still signs before its first sync, and its wait for `sent` is the cost of the fix of 33.2. |
+| `fills_the_rest_of_a_portion_with_cells_of_the_next_blob` is gone. | It tested an optimization that 5e3cd9d6 has reverted. The bound of four downloads is unchanged. |
 | Upgrades from 0.1.0 and 0.2.0 require exactly one `copied_directory`. | Exact, and no blob may be missing. Tests that required none now accept a needless report, which is the recorded cost of [73.6](../bugs/bug-73.6-backups-from-before-an-addition.md). |
 | The new device without heads no longer needs an empty inbox. | The old test asserted bug 87.2. The deleted blob is still forbidden. |
 | The expected failures of 33.3 and 33.4 pass, after a wait for a pong. | Easier cases than the old ones. Those with restarted gateways are expected failures. The writes after the last pong are a known issue that no test shows by itself. |
