@@ -11,4 +11,6 @@ It then took a new ID and needed a member's heads, but every other member was de
 
 **Fix.** The check ends if the device has taken a new ID since the replacement began, still waits for the heads, and no other member is online. The group must then converge as usual.
 
-**Test.** That seed.
+In `deletion` seed 81051055, a delayed token of a closed connection arrived 16 s after the original's destruction, during another step of the check (`stalled member`). The same three conditions end the check after any step.
+
+**Test.** Those seeds. `schedules::dormant_check_ends_at_a_copy_that_a_delayed_token_reveals` runs the second.

@@ -54,6 +54,23 @@ fn device_that_opens_after_a_wipe_continues_once_it_removes_its_own_id() {
 }
 
 #[test]
+fn device_without_a_backup_takes_a_new_id_if_it_removes_its_own_id_after_a_wipe() {
+    let (mut simulation, [browser, phone]) = create_browser_pair(2);
+    let previous_id = simulation.get_device_id(browser);
+    simulation.set_presence(browser, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.restart(browser);
+    simulation.set_presence(browser, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    simulation.force_removal(browser, browser);
+
+    assert_ne!(simulation.get_device_id(browser), previous_id);
+    send_until_sent(&mut simulation, browser, 1);
+    wait_until_synced(&mut simulation, phone);
+}
+
+#[test]
 fn device_that_is_open_during_a_wipe_may_open_again_during_its_recovery() {
     let (mut simulation, [browser, phone]) = create_browser_pair(3);
     simulation.set_presence(phone, Presence::Asleep);

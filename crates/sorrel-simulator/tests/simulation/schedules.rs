@@ -65,6 +65,18 @@ fn takes_a_repair_answer_in_portions_that_arrives_in_random_order() {
     }
 }
 
+/// Bug 83.5.
+#[test]
+fn new_device_may_acknowledge_a_deferred_deletion_while_its_inbox_is_hidden() {
+    run_seeds(81_055_562..81_055_563, Profile::Notes);
+}
+
+/// Bug 83.3.
+#[test]
+fn dormant_check_ends_at_a_copy_that_a_delayed_token_reveals() {
+    run_seeds(81_051_055..81_051_056, Profile::Deletion);
+}
+
 /// Bugs 57.1 and 57.2.
 #[test]
 fn keeps_every_promise_with_quarantined_deletions_after_relay_losses() {

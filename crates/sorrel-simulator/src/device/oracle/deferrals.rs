@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use sorrel_sync::{DeviceId, WaitCause};
+use sorrel_sync::{DeviceId, InboxContent, WaitCause};
 
 use super::{BlobId, DeviceHandle, Oracle, Violation};
 
@@ -131,6 +131,21 @@ impl Oracle {
         self.is_seen_or_lost(device, blob)
             || self.is_reported_deferred(device, blob)
                 && self.may_defer(device, blob, self.has_had_wipe)
+    }
+
+    /// Returns whether `device` may defer the deletion `blob`, and has stored a `Deferred` entry for it in an inbox that
+    /// is still hidden. [`Self::check_deferral`] checks that entry once the app reads it.
+    pub(super) fn has_hidden_deferral(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
+        let record = &self.blobs[blob.0];
+        if record.listed_blobs.is_none() || !self.may_be_quarantined(blob, self.has_had_wipe) {
+            return false;
+        }
+        let (sender_id, seq) = (record.sender_id, record.seq);
+        let entries = self.inspect(device).read_hidden_inbox();
+        entries.expect("the disk is intact").iter().any(|entry| {
+            matches!(entry.content, InboxContent::Deferred { sender, first_seq, last_seq }
+                if sender == sender_id && (first_seq..=last_seq).contains(&seq))
+        })
     }
 
     /// Returns whether `device` has deferred `blob`, and may be `synced` without it.

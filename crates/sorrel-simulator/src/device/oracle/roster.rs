@@ -230,6 +230,11 @@ impl Oracle {
         Ok(())
     }
 
+    /// Records whether `device` is in a call that removes its own ID by force.
+    pub fn set_removing_own_id(&mut self, device: DeviceHandle, is_removing_own_id: bool) {
+        self.installations[device.0].is_removing_own_id = is_removing_own_id;
+    }
+
     /// Requires that `view`, which `device` has just committed, agrees with every other device.
     /// `mailbox_id` is its own. It derives from the epoch's secret, so it identifies the entry.
     pub fn check_epoch(
@@ -240,7 +245,11 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let previous_id = self.get_device_id(device);
         if view.device_id != previous_id {
-            if !self.has_copies(previous_id) {
+            // A browser cannot rule a restore out, so it obeys the forced removal of its own ID.
+            let installation = &self.installations[device.0];
+            let is_requested =
+                installation.is_removing_own_id && installation.disk.is_instance_id_volatile();
+            if !self.has_copies(previous_id) && !is_requested {
                 return Err(Violation::FalseCopy { device });
             }
             // Its reports so far could not wait for the original, which now becomes another member.

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use sorrel_sync::WaitCause;
+use sorrel_sync::{DeviceId, WaitCause};
 
 use super::Schedule;
 use super::operations::Operation;
 use crate::device::oracle::DeviceHandle;
-use crate::device::simulation::Presence;
+use crate::device::simulation::{Presence, Simulation};
 use crate::engine::time::{MINUTE, SECOND};
 
 /// Covers the deferral of history, and the acknowledgments of the largest group of a schedule.
@@ -31,6 +31,7 @@ impl Schedule {
             };
             let may_add =
                 self.can_install_device() && self.simulation.oracle.may_change_roster(device);
+            let device_id = self.simulation.get_device_id(device);
             match self.rng.random_range(0..10) {
                 0..3 => self.use_device(device),
                 3 => self.prune_devices(&[device]),
@@ -50,6 +51,9 @@ impl Schedule {
                 _ => continue,
             }
             self.simulation.run_for(SETTLING_TIME);
+            if online == [device] && is_waiting_copy(&mut self.simulation, device, device_id) {
+                break;
+            }
             self.simulation.assert_progress(&online);
         }
         self.simulation.stop_faults();
@@ -98,10 +102,7 @@ impl Schedule {
             simulation.run_for(5 * SECOND);
         }
         if !simulation.is_destroyed(device) {
-            if is_alone
-                && simulation.get_device_id(device) != device_id
-                && simulation.get_status(device).wait_cause == Some(WaitCause::History)
-            {
+            if is_alone && is_waiting_copy(simulation, device, device_id) {
                 simulation.cancel_handover(device);
                 return None;
             }
@@ -118,4 +119,14 @@ impl Schedule {
         }
         Some(successor)
     }
+}
+
+/// Returns whether `device` has replaced `previous_id`, as after a delayed write of its original, and lacks the heads.
+fn is_waiting_copy(
+    simulation: &mut Simulation,
+    device: DeviceHandle,
+    previous_id: DeviceId,
+) -> bool {
+    simulation.get_device_id(device) != previous_id
+        && simulation.get_status(device).wait_cause == Some(WaitCause::History)
 }

@@ -106,13 +106,17 @@ impl Simulation {
             Err(error @ DeviceError::NotRemoved { .. }) => Ok(Err(error)),
             result => result.map(Ok),
         };
-        self.call_device(remover, remove, |simulation, result| {
+        let is_own_id = device_id == self.get_device_id(remover);
+        (self.oracle).set_removing_own_id(remover, is_forced && is_own_id);
+        let result = self.call_device(remover, remove, |simulation, result| {
             match result {
                 Ok(change_id) => simulation.record_change(remover, change_id, (request, device_id)),
                 Err(_) => simulation.oracle.record_abandonment(remover, device_id),
             }
             result
-        })?
+        });
+        self.oracle.set_removing_own_id(remover, false);
+        result?
     }
 
     /// Commits a pending departure of `device`. Virtual time does not advance.
