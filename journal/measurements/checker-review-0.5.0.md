@@ -71,6 +71,9 @@ Another model that wrote none of them read every change of a test, harness, orac
 | `has_late_deletion` | The old rule was wrong ([81.4](../bugs/bug-81.4-oracle-counts-a-late-deletion-as-held.md)). The reporter must store that deletion, so nothing is hidden. |
 | `is_skipped_beside_loss` | The old rule was wrong ([86.1](../bugs/bug-86.1-oracle-counts-a-late-stub-as-held.md)). It also covered a member that has the blob's bytes: **narrowed** in fd277265. |
 | The check of dormant members ends at a late copy. | The old check was wrong ([83.3](../bugs/bug-83.3-check-expects-a-handover-of-a-late-copy.md)). It also accepted that wait beside an online member: **narrowed** to a device that is alone. |
+| That check also ends at such a copy after any other step. | The same three conditions, so it is no wider than its cause. |
+| `has_hidden_deferral` | The old rule was wrong ([83.5](../bugs/bug-83.5-oracle-misses-a-hidden-deferral.md)). It needs a stored entry for a deletion that may be in quarantine, which is checked once the app reads it. |
+| A browser's new ID needs no copy while it removes its own ID by force. | The old rule was wrong ([83.6](../bugs/bug-83.6-oracle-rejects-a-requested-new-id.md)). It is limited to that call, but is **slightly wider than its cause**: it does not require that the browser awaited its original. |
 | `check_deletion_entry` | The old rule was wrong ([81.5](../bugs/bug-81.5-oracle-confuses-equal-deletions.md)). Stricter: the device must store the deletion, and each match is checked. |
 | `check_sending_epoch`, the deferral after a wipe, the adder's copies, `slow-cpu` | Stricter |
 | `sized-disks` runs 64 seeds instead of 40. | Its unchanged minimum was looser, at 47 blobs per seed instead of 75. It now requires 4,500 of the 5,018 that 76366905 gives, or 70 per seed. |
