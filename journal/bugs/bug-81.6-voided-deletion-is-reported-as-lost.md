@@ -8,7 +8,7 @@ Open, for an author of 0.4.0 or a modified program. It is a cost of the fix of [
 
 **Cause.** The author has left no marker, and the remover has neither the deletion nor its number. So the last number in its snapshot is too low, and voids the deletion when a member forwards it.
 An unmodified author of 0.5.0 writes the marker first, and the remover then omits that number. In both seeds the schedule has disabled the author's marker. The oracle is right and is unchanged, so a few seeds of a large sweep fail.
-The trace of `deletion` seed 82005466 shows the same sequence.
+The traces of `deletion` seeds 82005466 and 82017457 show the same sequence.
 
 **Attempt.** Commit beed5190 omitted the number from a remover's snapshot. Both seeds and the script then passed.
 But `test_snapshot_voids_a_deletion_that_a_member_of_release_0_4_0_forwards` failed: a stolen device erased the notes of an upgraded member. That is worse than keeping blobs, so it is undone.

@@ -472,3 +472,53 @@ fn defers_a_deletion_that_begins_the_stream_of_a_former_member() {
         adder = new_device;
     }
 }
+
+/// Returns the state of a new device beside a dormant member, after its adder has deleted the deferred blob that
+/// follows a lost one. With `is_copy`, that member is a copy of the author.
+fn delete_deferred_blob_above_loss(is_copy: bool) -> SyncState {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, adder] = simulation.create_group();
+    let backup = simulation.take_closed_backup(author);
+    send_until_sent(&mut simulation, author, 1);
+    let dormant = match is_copy {
+        true => simulation.restore_backup(&backup),
+        false => simulation.add_device(author),
+    };
+    simulation.run_until_converged();
+    simulation.set_presences(&[adder, dormant], Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 2);
+    simulation.damage_cell(adder, blobs[0]);
+    simulation.damage_cell(dormant, blobs[0]);
+    simulation.destroy(author);
+    simulation.set_presences(&[adder, dormant], Presence::Online);
+    simulation.force_removal(adder, author);
+    simulation.run_until_converged();
+    simulation.prune(adder);
+    simulation.set_presence(dormant, Presence::Asleep);
+    let new_device = simulation.add_device(adder);
+    simulation.run_for(3 * MINUTE);
+    assert_synced(&mut simulation, new_device, 3);
+
+    simulation.delete_blobs(adder, &blobs[1..]);
+    simulation.run_for(3 * MINUTE);
+
+    let state = simulation.get_sync_state(new_device);
+    wake_and_converge(&mut simulation);
+    state
+}
+
+#[test]
+fn stays_synced_after_a_deletion_above_a_lost_blob() {
+    let state = delete_deferred_blob_above_loss(false);
+    assert!(matches!(state, SyncState::Synced { .. }), "{state:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: 81.9: Waiting { missing: 1,")]
+fn stays_synced_after_a_deletion_above_a_lost_blob_of_a_restored_author() {
+    let state = delete_deferred_blob_above_loss(true);
+    assert!(
+        matches!(state, SyncState::Synced { .. }),
+        "known issue: 81.9: {state:?}"
+    );
+}

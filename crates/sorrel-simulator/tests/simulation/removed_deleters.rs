@@ -44,6 +44,35 @@ fn erases_nothing_after_the_relay_has_lost_the_removal() {
     assert_eq!(count_stored_blobs(&mut simulation, laptop), blobs.len());
 }
 
+/// The laptop's new token hides the relay's loss from its backup, whose entry takes the slot of the removal.
+#[test]
+fn copy_erases_nothing_while_its_peers_recover_from_a_lost_removal() {
+    for seed in 0..8 {
+        let (mut simulation, [phone, stolen, laptop], blobs) = create_family(seed);
+        let backup = simulation.take_closed_backup(laptop);
+        simulation.set_presences(&[stolen, laptop], Presence::Asleep);
+        simulation.force_removal(phone, stolen);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.wipe_relay();
+        simulation.set_presence(stolen, Presence::Offline);
+        if seed % 2 == 1 {
+            simulation.skip_deletion_check(stolen);
+        }
+        simulation.delete_blobs(stolen, &blobs);
+        simulation.set_presences(&[stolen, laptop], Presence::Online);
+        simulation.run_for(10 * MINUTE);
+
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_for(10 * MINUTE);
+
+        assert_ne!(
+            simulation.get_device_id(copy),
+            simulation.get_device_id(laptop)
+        );
+        assert_eq!(count_stored_blobs(&mut simulation, copy), blobs.len());
+    }
+}
+
 #[test]
 fn erases_nothing_through_a_replica_without_the_seal() {
     let mut arrival_count = 0;

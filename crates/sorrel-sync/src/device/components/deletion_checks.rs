@@ -351,8 +351,12 @@ impl Components {
         !self.quarantine.get_senders().is_empty() && !self.is_epoch_proven()
     }
 
+    /// A token that its original has written after relay data loss hides that loss from a copy, so a recovering peer
+    /// counts too.
     pub(super) fn is_epoch_proven(&self) -> bool {
+        let awaits_recovery = |id| self.completeness.awaits_recovery_of(id, &self.peers);
         (self.completeness).is_epoch_proven(self.identities.get_current_id(), &self.roster)
+            && !self.peers.iterate_peer_ids().any(awaits_recovery)
     }
 
     /// Runs `check` on the deletions of `senders`, which are no members. Returns false while it waits for evidence.
