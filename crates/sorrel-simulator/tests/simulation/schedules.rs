@@ -144,6 +144,18 @@ fn last_holder_deposits_every_sent_blob_after_interrupted_releases() {
     assert!(evicting_runs.count() >= 50, "the schedules rarely evict");
 }
 
+/// Known issue 81.10.
+#[test]
+#[should_panic(expected = "false loss: device8 reports blob589, which the member device9+1 holds")]
+fn reports_no_blob_as_lost_that_a_copy_holds_behind_a_gap() {
+    run_schedule(ScheduleOptions {
+        seed: 81065558,
+        profile: Profile::Deletion,
+        cluster: None,
+        is_tracing: false,
+    });
+}
+
 #[test]
 fn the_same_seed_gives_the_same_trace() {
     let list_digests = || -> Vec<u64> {
