@@ -25,3 +25,5 @@ The other members are then usually backups, which lack the backlog too, and ackn
 **Still open.** One case of lost blobs, by reading and without a test: transfers of a former or restored member behind the lost blobs must all be stored before the report, and may exceed the free space. A browser states no free space, and its reserve is too small for an estimate.
 
 **Tests.** `portions::*`, and the profile `sized-disks`. `test_browser_receives_a_backlog_above_its_quota` is an expected failure.
+
+**Untraced.** On 75671129, `sized-disks` seeds 81058813, 82023125 and 82027859 of 5,200 fail with "stalled portions". They pass on 76366905, so 0f339603 is the suspect, for its change or for its stricter check. They have no test.

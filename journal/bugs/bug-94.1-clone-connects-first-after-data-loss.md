@@ -11,4 +11,4 @@ That happened in 3 of 3 runs, and not if the original connects first, without th
 
 **Workaround.** The clone removes its own ID by force. All three were then `synced`.
 
-**Test.** None.
+**Test.** `test_group_recovers_once_the_original_of_a_clone_connects` in `regressions/tests/test_clone_after_data_loss.py` is an expected failure.
