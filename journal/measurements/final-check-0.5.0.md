@@ -27,3 +27,5 @@ Fresh seeds on 75671129. The oracle's later corrections were not in that build.
 | `relay-wipe` | 5,200 | None |
 | `lifecycle` | 1,400 | None |
 | The relay | 520 | None |
+
+On 4bc93b8a, `deletion` seed 81070221 fails with "empty loss": a device reports two numbers as `Lost` although it stores a deletion for each. `sized-disks` seed 82032533 is a fourth stall. Neither was traced.
